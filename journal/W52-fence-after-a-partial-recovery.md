@@ -13,7 +13,7 @@
   reports as its own and that etcd does not list now blocks the grant. The cluster's health does not show such a volume.
   A deleted volume's guest that waits after a partial recovery ([G45](G45-guest-of-a-deleted-volume.md)) blocks the grant too. That was kept, because the
   alternative is to call a host safe to reboot under a running guest.
-- **Limit:** a host of 0.4.0 lists none. Nor does one that has restarted since the loss: its guest cannot write, but a
+- **Limit:** a host of 0.4.0 lists none. Nor does one that has restarted without its connections since the loss: its guest cannot write, but a
   recovery with the absent hosts restores its attachment.
 - **Tests:** `test_fence_fails_for_a_host_that_may_serve_omitted_volumes`,
   `test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume`.

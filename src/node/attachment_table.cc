@@ -50,6 +50,7 @@ AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback
 void AttachmentTable::handle_watch_update(const WatchUpdate& update) {
   if (update.is_snapshot) {
     for (const auto& [id, entry] : entries_) refresh_volume(entry.attachment->get_volume_id());
+    for (const auto& [id, revision] : omission_revisions_) refresh_volume(id);
   }
   for (const KeyValue& change : update.changes) {
     if (const auto id = metadata::parse_trailing_id(change.key)) refresh_volume(VolumeId(*id));
@@ -97,25 +98,54 @@ void AttachmentTable::load_volume(VolumeId id, ResultCallback<metadata::Versione
 }
 
 // If no volume was deleted since the last recovery, that has omitted this one. Its guest then waits
-// for a recovery with the volume's hosts.
+// for a recovery with the volume's hosts. The previous daemon's connections stay suspended.
 void AttachmentTable::confirm_deletion(VolumeId id, const absl::Status& not_found,
                                        ResultCallback<metadata::VersionedVolume> done) {
   host_.key_values.execute(
-      metadata::make_read_transaction({metadata::kLastDeletionKey, metadata::kGenerationKey}),
+      metadata::make_read_transaction(
+          {metadata::kLastDeletionKey, metadata::kGenerationKey, metadata::get_volume_key(id)}),
       lifetime_.guard([=, this, done = std::move(done)](const auto& result) mutable {
         if (!result.ok()) return done(result.status());
-        const bool has_guest = std::ranges::any_of(entries_, [id](const auto& entry) {
-          return entry.second.guest_export && entry.second.attachment->get_volume_id() == id;
-        });
-        const bool is_deleted = result->current.at(0).revision >= result->current.at(1).revision;
+        // A recovery may have restored the record between the two reads.
+        if (result->current.at(2).revision != 0) return load_volume(id, std::move(done));
+        const Revision generation_revision = result->current.at(1).revision;
+        const bool is_deleted = result->current.at(0).revision >= generation_revision &&
+                                !was_omitted_at(id, generation_revision);
         if (is_deleted) open_deleted_attachments(id);
-        if (!has_guest || is_deleted) reconcile_volume(id, not_found);
+        if (!is_deleted && (has_guest_export(id) || has_suspended_attachment(id))) {
+          if (omission_revisions_.insert_or_assign(id, generation_revision).second)
+            spdlog::warn("volume {:016x} has a guest here, but a recovery has omitted it", id);
+        } else {
+          reconcile_volume(id, not_found);
+        }
         done(not_found);
       }));
 }
 
+// Only a recovery restores a record, so later deletions in that generation are of other volumes.
+bool AttachmentTable::was_omitted_at(VolumeId id, Revision generation_revision) const {
+  if (omission_revisions_.contains(id)) return omission_revisions_.at(id) == generation_revision;
+  return generation_revision != 0 &&
+         std::ranges::any_of(exporter_.list_suspended_attachments(), [&](const auto& entry) {
+           return entry.second.volume_id == id &&
+                  parse_restart_state(entry.second).omission_revision() == generation_revision;
+         });
+}
+
+bool AttachmentTable::has_guest_export(VolumeId id) const {
+  return std::ranges::any_of(entries_, [id](const auto& entry) {
+    return entry.second.guest_export && entry.second.attachment->get_volume_id() == id;
+  });
+}
+
+bool AttachmentTable::has_suspended_attachment(VolumeId id) const {
+  return std::ranges::any_of(exporter_.list_suspended_attachments(),
+                             [id](const auto& entry) { return entry.second.volume_id == id; });
+}
+
 void AttachmentTable::reconcile_volume(VolumeId id,
                                        const absl::StatusOr<metadata::VersionedVolume>& volume) {
+  if (volume.ok() || absl::IsNotFound(volume.status())) omission_revisions_.erase(id);
   if (volume.ok()) open_attachments(volume->record);
   if (absl::IsNotFound(volume.status())) exporter_.close_suspended_connections(id);
   for (auto& [attachment_id, entry] : entries_) {
@@ -200,9 +230,12 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
     auto guest_export = exporter_.create_export(host_.loop, record.name(), id, *entry.meter);
     if (!guest_export.ok()) return guest_export.status();
     entry.guest_export = *std::move(guest_export);
-    entry.guest_export->set_attachment_reader([&attachment = *entry.attachment] {
-      return SuspendedAttachment{attachment.get_volume_id(),
-                                 attachment.make_restart_state().SerializeAsString()};
+    entry.guest_export->set_attachment_reader([this, &attachment = *entry.attachment] {
+      const VolumeId volume_id = attachment.get_volume_id();
+      proto::AttachmentRestartState state = attachment.make_restart_state();
+      if (omission_revisions_.contains(volume_id))
+        state.set_omission_revision(omission_revisions_.at(volume_id));
+      return SuspendedAttachment{volume_id, state.SerializeAsString()};
     });
     entry.guest_export->set_serial(metadata::get_serial(record));
     if (identity.has_vm()) entry.guest_export->restrict_to_domain();
@@ -257,6 +290,11 @@ void AttachmentTable::fill_report(proto::HostReport& report) const {
       release.set_volume_id(entry.attachment->get_volume_id().value());
       release.set_destination(host);
     }
+  }
+  // A suspended guest blocks this host's maintenance too.
+  for (const auto& [id, revision] : omission_revisions_) {
+    if (!has_guest_export(id) && has_suspended_attachment(id))
+      report.add_owned_volumes()->set_volume_id(id.value());
   }
 }
 

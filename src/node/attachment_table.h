@@ -74,6 +74,9 @@ class AttachmentTable {
   void start_refresh(VolumeId id);
   void confirm_deletion(VolumeId id, const absl::Status& not_found,
                         ResultCallback<metadata::VersionedVolume> done);
+  bool was_omitted_at(VolumeId id, Revision generation_revision) const;
+  bool has_guest_export(VolumeId id) const;
+  bool has_suspended_attachment(VolumeId id) const;
   void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);
   // Opens those that `record` names, and those with connections from the previous daemon.
   void open_attachments(const proto::VolumeRecord& record);
@@ -87,6 +90,9 @@ class AttachmentTable {
   Exporter& exporter_;
   Callback<void()> on_loaded_;
   metadata::EventRecorder events_;
+  // Guests' volumes that a recovery has omitted, with the revision of its generation key. The
+  // destruction of `entries_` reads it.
+  std::map<VolumeId, Revision> omission_revisions_;
   std::map<AttachmentId, Entry> entries_;
   GuestCounters erased_counters_;  // Of the entries that no longer exist.
   // Volumes whose record is being read, and whether it must then be read again.

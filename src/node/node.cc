@@ -91,7 +91,8 @@ Node::Node(NodeThreads threads, KeyValueStore& key_values,
             stores_.add_removed_host(current->record.revision(), current->record.name());
           },
           [] {}),
-      recovery_(key_values, key_values_, hosts_, stores_, [this] { return make_host_record(); }),
+      recovery_(key_values, key_values_, hosts_, stores_, exporter_,
+                [this] { return make_host_record(); }),
       timer_(loop_) {}
 
 Node::~Node() = default;

@@ -154,6 +154,11 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request, Wor
   for (const auto& [name, host] : hosts_.get_hosts()) {
     if (!host.address().empty()) inventory->add_registered_hosts(name);
   }
+  // These guests continue once a record names them, so `host fence` must not overlook them.
+  for (const auto& [id, suspended] : exporter_.list_suspended_attachments()) {
+    if (suspended.volume_id != VolumeId())
+      inventory->add_owned_volume_ids(suspended.volume_id.value());
+  }
   // An entry with id 0 for each directory whose store did not open marks the host as unsurveyed.
   for (size_t index = stores->size(); index < stores_.get_directory_count(); ++index) {
     inventory->add_stores();

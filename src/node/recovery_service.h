@@ -18,11 +18,12 @@ class RecoveryService {
   // this object.
   RecoveryService(KeyValueStore& etcd, metadata::GenerationGuard& guard,
                   const metadata::HostDirectory& hosts, const StoreSet& stores,
-                  Callback<proto::HostRecord()> make_host_record)
+                  const Exporter& exporter, Callback<proto::HostRecord()> make_host_record)
       : etcd_(etcd),
         guard_(guard),
         hosts_(hosts),
         stores_(stores),
+        exporter_(exporter),
         make_host_record_(std::move(make_host_record)) {}
 
   // `workers` outlives `server`, and is null for a host that does not serve yet.
@@ -38,6 +39,7 @@ class RecoveryService {
   metadata::GenerationGuard& guard_;
   const metadata::HostDirectory& hosts_;
   const StoreSet& stores_;
+  const Exporter& exporter_;
   Callback<proto::HostRecord()> make_host_record_;
   Lifetime lifetime_;
 };

@@ -348,14 +348,6 @@ def test_volume_list_is_current_when_the_recovery_returns(cluster):
     assert cluster.run("volume list")["volumes"]
 
 
-def test_reload_keeps_the_guest_of_an_omitted_volume(cluster):
-    guest = create_guest_of_omitted_volume(cluster, "host0")
-    cluster.reload("host0")
-    recover_metadata(cluster)
-    with expect_bug("G79", nbd.Error):
-        guest.write()
-
-
 def test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume(cluster):
     """W52."""
     owner_host = "host0"
