@@ -33,3 +33,4 @@ collector keeps any replica that returns. `apply_last_removal` unlists one membe
 volume's deletion raises it.
 
 **Tests.** `test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume`, `DeletionMarkersDoNotDeleteAVolumeWithThreePossibleCopies`.
+`test_hosts_of_the_previous_release_keep_an_omitted_volume` is an expected failure for hosts of 0.4.0.

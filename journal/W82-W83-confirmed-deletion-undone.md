@@ -27,4 +27,4 @@
 - **Limits:** hosts of 0.4.0 write no volume marker. The volume still returns if three members of the surviving record have a replica or an
   unsurveyed store, replaced ones included. That rule stays, because a recovery can repeat a generation's number, which defeats the comparison of revisions.
 - **Tests:** `test_recovery_keeps_a_deletion_that_a_new_member_has_confirmed`, `DeletedVolumeRebuildTest`,
-  `RestartDeletesTheReplicaOfAnUnfinishedVolumeMarker`.
+  `RestartDeletesTheReplicaOfAnUnfinishedVolumeMarker`. `VolumeReturnsIfTwoMembersOfItsRecordHaveLostTheirStores` is an expected failure.

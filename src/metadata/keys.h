@@ -19,7 +19,7 @@
 //   removed-hosts/HOST                   RemovedHost     placement
 //   maintenance                          MaintenanceRecord  placement
 //   copy-limits                          CopyLimits      placement
-//   last-deletion                        (empty)         placement
+//   last-deletion                        (text)          placement, a recovery
 //   deletions/SLOT                       VolumeDeletion  placement, a recovery
 //   cluster                              (its name)      set-up, in an external etcd
 //   revocations/KEY_ID                   (empty)         set-up

@@ -16,6 +16,9 @@
 namespace remora::recovery {
 namespace {
 
+// The value of metadata::kLastDeletionKey when a recovery has rewritten it. A deletion's is empty.
+constexpr const char* kNoDeletionValue = "recovery";
+
 // True for the keys that make_volume_transaction() derives from a record, and for address keys.
 bool is_volume_key(const std::string& key) {
   return key.starts_with(metadata::kVolumePrefix) || key.starts_with(metadata::kVolumeNamePrefix) ||
@@ -85,7 +88,7 @@ class Rebuild {
     });
     for (const auto& [id, volume] : volumes) rebuild_volume(id, *volume);
     drop_tombstones_of_unsurveyed_hosts();
-    result_.values.try_emplace(metadata::kLastDeletionKey);
+    result_.values[metadata::kLastDeletionKey] = kNoDeletionValue;
     mark_hosts_of_omitted_volumes();
     mark_surveyed_owners_of_omitted_volumes();
     mark_hosts_with_replaced_stores();
@@ -475,13 +478,14 @@ class Rebuild {
   // Only the backup knows the volume, and etcd records its deletion or has continued the backup's
   // history.
   bool is_deleted_in_etcd(const Remains& volume) const {
-    const Revision revision = find_entry(etcd_, metadata::kLastDeletionKey).revision;
     const VolumeId id(volume.get_newest_copy().record().id());
     if (!volume.get_replicas().empty() || etcd_.contains(metadata::get_volume_key(id)))
       return false;
     if (deletions_.has_key_after(id, volume.get_last_revision())) return true;
-    return revision > backup_revision_ &&
-           metadata::get_generation(revision) == metadata::get_generation(backup_revision_);
+    const KeyValue deletion = find_entry(etcd_, metadata::kLastDeletionKey);
+    return deletion.value != kNoDeletionValue && deletion.revision > backup_revision_ &&
+           metadata::get_generation(deletion.revision) ==
+               metadata::get_generation(backup_revision_);
   }
 
   // A proven record lacks at most one removal. Version 0.4.0 has also deleted outdated members of a

@@ -644,6 +644,15 @@ TEST_F(DeletedVolumeRebuildTest, VolumeMarkersDoNotDeleteThreePossibleCopies) {
   EXPECT_FALSE(result.values.contains(deletion_key));
 }
 
+// Known issue W83: the replaced stores of hosts 1 and 2 count as possible copies.
+TEST_F(DeletedVolumeRebuildTest, VolumeReturnsIfTwoMembersOfItsRecordHaveLostTheirStores) {
+  add_replica(0, make_detached_record(10, {0, 1, 2}));
+  for (const int index : {1, 2}) inventories[get_host_name(index)].set_store_ids(0, 90 + index);
+  add_volume_markers({1, 2});
+  rebuild();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.volume_count(), 0), "volume_count");
+}
+
 // The rebuilt record of an attached volume is a claim, so the replica's copy remains the newest.
 TEST_F(DeletedVolumeRebuildTest, VolumeMarkersDoNotDeleteAVolumeThatARecoveryHasRestored) {
   proto::Inventory::Replica& replica = add_replica(0, make_record(1, 10));
@@ -722,6 +731,20 @@ TEST_F(RebuildTest, LaterDeletionInEtcdOutranksABackupWhoseStoresWereReplaced) {
   etcd[metadata::kLastDeletionKey] = {metadata::kLastDeletionKey, "", 11};
   rebuild();
   EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));
+}
+
+// W92: the volume was never attached, and the unfinished recovery had yet to write its record.
+TEST_F(RebuildTest, LastDeletionKeyOfAnUnfinishedRecoveryOutranksNoBackup) {
+  proto::VersionedRecord unattached = make_record(1, 10);
+  unattached.mutable_record()->clear_attachment();
+  unattached.mutable_record()->set_opened_epoch(0);
+  add_keys(backup, unattached);
+  rebuild();
+  const std::string key = metadata::kLastDeletionKey;
+  etcd[key] = {key, result.values.at(key), 11};
+  rebuild();
+  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre());
+  EXPECT_EQ(result.report.volume_count(), 1);
 }
 
 // W24.

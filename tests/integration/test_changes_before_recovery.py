@@ -147,6 +147,21 @@ def test_repeated_recovery_restores_no_deleted_volume(cluster, tmp_path):
         assert cluster.run(f"metadata recover --backup {tmp_path}/backup")["volume_count"] == 0
 
 
+@pytest.mark.cluster(nodes=8)
+def test_markers_of_a_drain_do_not_delete_a_volume_that_was_never_attached(cluster, tmp_path):
+    volume = Volume(cluster, "db", MIB)
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    former_hosts = set(list_member_hosts(volume))
+    for host in sorted(former_hosts):
+        cluster.run(f"host drain {host}")
+    absent_hosts = wait_until(lambda: list_member_hosts(volume), former_hosts.isdisjoint)
+    cluster.kill(*absent_hosts)
+    replace_etcd(cluster)
+    options = f"--backup {tmp_path}/backup"
+    assert recover_metadata(cluster, absent_hosts, options=options)["deleted_volumes"] == []
+    assert recover_metadata(cluster, [], absent_hosts, options)["volume_count"] == 1
+
+
 def start_with_new_store(cluster, wiped_host):
     cluster.restart(wiped_host)
     wait_until((cluster.get_data_directory(wiped_host) / "watermark-revision").exists,
