@@ -106,6 +106,7 @@ def test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume(clust
                lambda marker_count: marker_count >= 2, "two removals")
     absent_hosts = set(list_member_hosts(volume))
     assert outdated_host in absent_hosts
+    cluster.kill("etcd")  # Otherwise the next kills could add spares on `drained_hosts`.
     cluster.kill(*absent_hosts - {outdated_host})
     replace_etcd(cluster)
     assert recover_metadata(cluster, absent_hosts)["volume_count"] == 0
