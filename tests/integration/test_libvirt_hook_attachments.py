@@ -75,6 +75,25 @@ def test_failed_start_continues_the_pending_release(deployment, volumes, process
     assert get_hosts(volumes) == {(None, None)}
 
 
+def test_refused_start_continues_the_pending_release(deployment, volumes):
+    """G83"""
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    deployment.kill("placement0")
+    with pytest.raises(CommandError, match="placement"):
+        destination.stop()
+    for path in destination.link_directory.glob(".release-*"):
+        with path.open("r+") as file:  # The background process leaves another process's mark.
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.truncate()
+    restart_placement(deployment)
+    assert get_hosts(volumes) == {("host0", "host1")}
+    with pytest.raises(CommandError, match="attached to host"):
+        destination.start()
+    assert get_hosts(volumes) == {("host0", None)}
+    source.write_all()
+
+
 def test_refused_migration_keeps_the_attachments_on_its_destination(deployment, volumes):
     """W57"""
     Domain(deployment, "host0").start()

@@ -78,18 +78,19 @@ absl::StatusOr<proto::AttachmentInfo> request_attachment(
   return attachment;
 }
 
-// After a failure libvirt runs `release`, which undoes the rest.
+// After a failure libvirt runs `release`, which undoes the rest, and continues the releases of
+// `unreleased_volumes`.
 template <class Request>
 absl::Status link_volumes(const fs::path& cluster_directory, const std::string& host,
                           const LibvirtDomain& domain, const LibvirtLinks& links,
                           const rpc::Method<Request, proto::AttachmentInfo>& method,
-                          Deadline deadline) {
+                          const std::set<std::string>& unreleased_volumes, Deadline deadline) {
   const auto link_volume = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
     const auto attachment = request_attachment(client, method, volume, host, domain, deadline);
     // After any other error, the request may have been applied.
     const absl::Status& status = attachment.status();
     if ((absl::IsFailedPrecondition(status) || absl::IsNotFound(status)) &&
-        !is_transient_error(status, host)) {
+        !is_transient_error(status, host) && !unreleased_volumes.contains(volume)) {
       links.remove_claim(volume);
     }
     return attachment.ok() ? links.link_sockets(volume, *attachment) : status;
@@ -148,8 +149,11 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   const LibvirtLinks::AcceptedWriters accepted_writers = links.remove_restore_mark();
   const bool has_incoming_mark = has_current_incoming_mark(domain, links);
   const Deadline start_time = Deadline::clock::now();
-  for (const std::string& volume : domain.volumes)
-    REMORA_RETURN_IF_ERROR(links.claim_volume(volume));
+  std::set<std::string> unreleased_volumes;
+  for (const std::string& volume : domain.volumes) {
+    REMORA_ASSIGN_OR_RETURN(const bool had_pending_release, links.claim_volume(volume));
+    if (had_pending_release) unreleased_volumes.insert(volume);
+  }
   GuestExit earlier_exit(cluster_directory, host, domain.uuid);
   REMORA_RETURN_IF_ERROR(
       retry_transient_errors(host, start_time + (has_incoming_mark ? 0s : start_timeout),
@@ -159,10 +163,11 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   links.remove_incoming_mark();
   if (mark != kAbsent) REMORA_RETURN_IF_ERROR(links.mark_incoming(mark));
   if (mark == kWithSource)
-    return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration, start_time);
+    return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration,
+                        unreleased_volumes, start_time);
   const Deadline deadline = start_time + start_timeout;
-  REMORA_RETURN_IF_ERROR(
-      link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume, deadline));
+  REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume,
+                                      unreleased_volumes, deadline));
   const auto finish_attach = [&](PlacementClient& client, const std::string& volume) {
     REMORA_RETURN_IF_ERROR(check_last_writer(client, volume, accepted_writers));
     return cancel_earlier_preparation(client, volume);

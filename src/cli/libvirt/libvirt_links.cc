@@ -44,11 +44,13 @@ uint64_t parse_attachment_id(const fs::path& socket_path) {
   return std::strtoull(socket_path.stem().c_str(), nullptr, /*base=*/16);
 }
 
-absl::Status LibvirtLinks::claim_volume(const std::string& volume) const {
+absl::StatusOr<bool> LibvirtLinks::claim_volume(const std::string& volume) const {
   REMORA_RETURN_IF_ERROR(create_claim(volume));
   const auto lock = lock_file(get_release_path(volume));
-  if (lock.ok()) remove_pending_release(volume);
-  return absl::IsNotFound(lock.status()) ? absl::OkStatus() : lock.status();
+  if (absl::IsNotFound(lock.status())) return false;
+  REMORA_RETURN_IF_ERROR(lock.status());
+  remove_pending_release(volume);
+  return true;
 }
 
 absl::Status LibvirtLinks::create_claim(const std::string& volume) const {

@@ -38,8 +38,8 @@ class LibvirtLinks {
         pid_path_(std::move(pid_path)) {}
 
   // Fails with kFailedPrecondition if another domain has claimed the volume. Cancels the volume's
-  // pending release, after any attempt in progress.
-  absl::Status claim_volume(const std::string& volume) const;
+  // pending release, after any attempt in progress, and returns true if there was one.
+  absl::StatusOr<bool> claim_volume(const std::string& volume) const;
   // Also reserves the sockets for the domain's QEMU.
   absl::Status link_sockets(const std::string& volume,
                             const proto::AttachmentInfo& attachment) const;
