@@ -129,20 +129,22 @@ absl::Status convert_to_status(IoError error) {
     case IoError::kNone:
       return absl::OkStatus();
     case IoError::kNoSpace:
-      return absl::ResourceExhaustedError("");
+      return absl::ResourceExhaustedError("the store has no free space");
     case IoError::kDamaged:
       return absl::DataLossError("a stored block does not match its checksum");
     case IoError::kOutdated:
-      return absl::OutOfRangeError("");
+      return absl::OutOfRangeError(
+          "the replica lacks the requested version, or has just dropped it");
     case IoError::kDeleted:
       return absl::NotFoundError("the replica was deleted");
     case IoError::kDeviceFailed:
       return absl::InternalError("the store's device has failed");
     case IoError::kQueueFull:
+      return absl::UnavailableError("the store's queue is full");
     case IoError::kNotOwner:
       break;
   }
-  return absl::UnavailableError("");
+  return absl::UnavailableError("the attachment has ended");
 }
 
 }  // namespace remora

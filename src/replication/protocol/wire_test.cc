@@ -22,6 +22,14 @@ absl::Status decode_record(const RecordDescriptor& record) {
   return RecordDescriptor::decode(record.encode(), data, kChunkCount).status();
 }
 
+TEST(WireTest, DescribesEveryIoError) {
+  using enum IoError;
+  for (const IoError error :
+       {kDeviceFailed, kNoSpace, kQueueFull, kDamaged, kOutdated, kDeleted, kNotOwner}) {
+    EXPECT_NE(convert_to_status(error).message(), "") << "error=" << static_cast<int>(error);
+  }
+}
+
 TEST(WireTest, AcceptsOnlyRecordsInsideTheirLimits) {
   const struct {
     RecordKind kind;
