@@ -148,7 +148,8 @@ void describe_unproven_volumes(const proto::RecoveryReport& report, Output& outp
   }
   output.text +=
       "These volumes are unproven. They serve no request until a recovery with the awaited hosts, "
-      "or with --accept-unproven:\n" +
+      "or with --accept-unproven. With members on three hosts missing, that option has no effect: "
+      "use `remora volume salvage`.\n" +
       format_table(rows);
 }
 

@@ -14,10 +14,12 @@ absl::Status check_record_is_proven(const proto::VolumeRecord& record) {
   const bool has_data = is_data_proven(record);
   return absl::FailedPreconditionError(fmt::format(
       "the recovered record of volume '{0}' is unproven: stores on {1} may hold {2}. Bring them "
-      "back and repeat `remora metadata recover`; if they cannot return, add `--accept-unproven "
-      "{0}`, or use `remora volume {3}`",
+      "back and repeat `remora metadata recover`; if they cannot return or were rolled back, add "
+      "`--accept-unproven "
+      "{0}`{3}, or use `remora volume {4}`",
       record.name(), absl::StrJoin(record.missing_proof().awaited_hosts(), ", "),
       has_data ? "a takeover that fenced its attachment" : "later writes",
+      has_data ? "" : " (no effect if members on three hosts are missing)",
       has_data ? "attach --force" : "salvage"));
 }
 

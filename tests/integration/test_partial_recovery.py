@@ -281,6 +281,22 @@ def roll_back_store(cluster):
     cluster.restart("host1")
     wait_until(lambda: "is behind its watermark" in cluster.read_log("host1"),
                description="the detection of the rollback")
+    return guest
+
+
+def roll_back_store_and_replace_etcd(cluster):
+    """Leaves no host running. Only the label of host1's store records the rollback."""
+    guest = roll_back_store(cluster)
+    wait_until(lambda: read_label(cluster.get_data_directory("host1"))[5:6] != ["0"],
+               description="the rollback in the label")
+    cluster.kill("host1")
+    replace_etcd(cluster)
+    return guest
+
+
+def wait_for_store_failure(cluster, host, expected_text):
+    return wait_until(lambda: cluster.get_host(host)["store_failure"] or "",
+                      lambda text: expected_text in text, f"a store failure with '{expected_text}'")
 
 
 @pytest.mark.cluster(nodes=3)
@@ -293,21 +309,24 @@ def test_rolled_back_store_is_unsurveyed(cluster):
 
 
 @pytest.mark.cluster(nodes=3)
+def test_status_names_the_limit_of_accept_unproven(cluster):
+    roll_back_store(cluster)
+    report = recover_metadata(cluster, ["host0", "host2"], options="--accept-unproven db")
+    assert report["unproven_volumes"][0]["may_lack_later_writes"]
+    wait_for_condition(cluster, "no effect if members on three hosts are missing")
+
+
+@pytest.mark.cluster(nodes=3)
 def test_suggested_command_readmits_a_rolled_back_store(cluster):
     roll_back_store(cluster)
-    failure = wait_until(lambda: cluster.get_host("host1")["store_failure"] or "",
-                         lambda text: "readmit-store" in text, "the suggested command")
+    failure = wait_for_store_failure(cluster, "host1", "readmit-store")
     cluster.run(failure.split("`")[1].removeprefix("remora "))
 
 
 @pytest.mark.cluster(nodes=3)
 def test_detected_rollback_outlasts_a_restart_without_etcd(cluster):
     """L49."""
-    roll_back_store(cluster)
-    wait_until(lambda: read_label(cluster.get_data_directory("host1"))[5:6] != ["0"],
-               description="the rollback in the label")
-    cluster.kill("host1")
-    replace_etcd(cluster)
+    roll_back_store_and_replace_etcd(cluster)
     with ThreadPoolExecutor() as executor:
         restart = executor.submit(cluster.restart, "host1")
         wait_until_frozen(cluster, "host1")
@@ -315,6 +334,35 @@ def test_detected_rollback_outlasts_a_restart_without_etcd(cluster):
             report = cluster.run("metadata recover --lost host0,host2")
             restart.result()
             assert report["unsurveyed_hosts"] == ["host0", "host1", "host2"]
+
+
+@pytest.mark.cluster(nodes=3)
+def test_rolled_back_store_is_formatted_after_a_recovery(cluster):
+    """G84."""
+    guest = roll_back_store_and_replace_etcd(cluster)
+    recover_metadata(cluster, started_hosts=cluster.get_host_names())
+    # It may have lost the only seal of a takeover.
+    wait_for_store_failure(cluster, "host1", "or were rolled back, add `--accept-unproven db`")
+    recover_metadata(cluster, options="--accept-unproven db")
+    wait_until(lambda: "is formatted, and" in cluster.read_log("host1"), description="the format")
+    wait_until(lambda: cluster.run("status")["health"] == "ok", description="the repair")
+    guest.connect(guest.volume.attach("host0"))
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=6)
+def test_rolled_back_store_is_kept_if_a_recovery_without_it_repeats_the_generation(cluster):
+    """G84."""
+    guest = roll_back_store_and_replace_etcd(cluster)
+    hosts = set(cluster.get_host_names())
+    first_report = recover_metadata(cluster, hosts - {"host1"}, ["host1"])
+    member_hosts = set(list_member_hosts(guest.volume))
+    cluster.kill("host1", "placement")
+    replace_etcd(cluster)
+    report = recover_metadata(cluster, member_hosts, ["placement", *hosts - member_hosts])
+    assert (report["generation"], report["volume_count"]) == (first_report["generation"], 0)
+    cluster.restart("host1")
+    wait_for_store_failure(cluster, "host1", "has not seen it")
 
 
 @pytest.mark.cluster(nodes=6)
