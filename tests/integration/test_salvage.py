@@ -3,6 +3,7 @@ import subprocess
 
 import pytest
 
+from tests.integration.test_backup import start_command
 from tests.support.cluster import BUILD_DIRECTORY, CHUNK_BYTES, GIB, MIB, CommandError
 from tests.support.disk_faults import corrupt_stored_data
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
@@ -10,12 +11,12 @@ from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 
-def run_failing_salvage(volume, options):
+def run_failing_salvage(volume, options, expected_error="may lack acknowledged writes"):
     """Returns stdout. N8: an incomplete salvage prints its report, and exits with 1."""
     result = subprocess.run(
         [BUILD_DIRECTORY / "remora", "volume", "salvage", volume.name, *options.split(),
          "--cluster", volume.cluster.directory], capture_output=True, text=True, timeout=TIMEOUT_S)
-    assert result.returncode == 1 and "may lack acknowledged writes" in result.stderr, result
+    assert result.returncode == 1 and expected_error in result.stderr, result
     return result.stdout
 
 
@@ -200,3 +201,23 @@ def test_volume_is_salvaged_if_only_its_owner_survives(cluster, tmp_path):
     wait_until(try_salvage, lambda error: "may lack acknowledged writes" in error, "the salvage")
     assert (tmp_path / "db.raw").read_bytes() == guest.expected
     guest.volume.run("delete", "--force")
+
+
+def test_salvage_of_an_unfinished_restore_is_incomplete(cluster, tmp_path):
+    """W97."""
+    guest = create_filled_guest(cluster, 32 * MIB)
+    guest.volume.run("export", f"{tmp_path}/db.qcow2")
+    guest.volume.run("detach")
+    guest.volume.run("limit", "--bandwidth 1MiB")
+    command = f"volume restore db {tmp_path}/db.qcow2 --host host0 --overwrite"
+    with start_command(cluster, command) as restore:
+        guest.volume.wait_for_status(lambda status: status["is_importing"], "the restore")
+        restore.terminate()
+        assert restore.wait(TIMEOUT_S) == 1
+
+    for options in ("--dry-run", f"--output {tmp_path}/db.raw", "--to new --host host1"):
+        report = json.loads(
+            run_failing_salvage(guest.volume, f"{options} --json", "unfinished import or restore"))
+        assert (report["is_importing"], report["is_complete"]) == (True, False)
+    content = connect_volume(cluster, "new", "host1").pread(32 * MIB, 0)
+    assert content == (tmp_path / "db.raw").read_bytes()

@@ -1,5 +1,7 @@
 #include "cli/client/salvage_command.h"
 
+#include <absl/strings/str_join.h>
+
 #include "cli/client/image_commands.h"
 #include "cli/client/nbd_writer.h"
 #include "cli/client/progress_bar.h"
@@ -130,13 +132,21 @@ class Salvage {
     describe_ranges("outdated_ranges", "May be outdated", get_blocks(survey_.outdated_chunks),
                     output);
     describe_ranges("unreadable_ranges", "Unreadable", merger_.get_unreadable_blocks(), output);
-    const bool is_complete = !survey_.may_lack_later_writes && survey_.outdated_chunks.empty() &&
-                             merger_.get_unreadable_blocks().empty();
-    output.json["is_complete"] = is_complete;
-    if (!is_complete) {
-      output.status = absl::DataLossError(
-          fmt::format("the salvage of volume '{}' may lack acknowledged writes{}", arguments.name,
-                      arguments.is_dry_run ? "" : "; what was found is kept in " + target));
+    const bool has_all_writes = !survey_.may_lack_later_writes && survey_.outdated_chunks.empty() &&
+                                merger_.get_unreadable_blocks().empty();
+    std::vector<std::string> defects;
+    if (!has_all_writes) defects.emplace_back("may lack acknowledged writes");
+    if (survey_.record.is_importing()) {
+      defects.emplace_back("has the content of an unfinished import or restore");
+      output.text +=
+          "An import or restore has not finished, so any block may differ from its image.\n";
+    }
+    output.json["is_importing"] = survey_.record.is_importing();
+    output.json["is_complete"] = defects.empty();
+    if (!defects.empty()) {
+      output.status = absl::DataLossError(fmt::format(
+          "the salvage of volume '{}' {}{}", arguments.name, absl::StrJoin(defects, " and "),
+          arguments.is_dry_run ? "" : "; what was found is kept in " + target));
     }
     return output;
   }
