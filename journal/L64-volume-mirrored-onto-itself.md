@@ -17,8 +17,14 @@ libvirt's status file has the migration's flags at `started`, and libvirt saves 
 libvirt ignores some failures to save that file, so after 2 s `virsh domstate` confirms the phase. If every save fails, libvirt itself
 fails the migration.
 
+**Corrections,** found by an independent model tester of the fix.
+
+- A correct migration hung if a volume held a qcow2 image with a checkpoint, whose header QEMU writes before it starts the CPUs. A write that
+  first appears after the phase `prepare` now proceeds if the domain is still migrating 2 s later. Such a guest pauses for those 2 s.
+- A daemon that was reloaded after the switchover executed the delayed write. Every export now checks the FIFO at its first mutation.
+
 **Cost.** After a correct storage migration, the guest's first write waits until libvirt has saved the state `running`: at most 2.8 ms in
-16 migrations on a loaded machine. Any other migration costs one `access` call at its first write.
+16 migrations on a loaded machine. Any other attachment costs one `access` call at its first write.
 The hook's root process also reads the status file and appends to QEMU's log.
 
 **Limits.** There is no check if the destination runs 0.4.0, if the background process is killed, or if another libvirt version changes

@@ -11,6 +11,7 @@ from tests.qemu import test_libvirt
 from tests.qemu.disks import read_block, write_block
 from tests.qemu.libvirt import DOMAIN_NAME
 from tests.support.cluster import MIB, CommandError
+from tests.support.guest import run_tool
 from tests.support.waiting import wait_until
 
 site = test_libvirt.site
@@ -99,12 +100,17 @@ def test_write_of_a_mirror_remains_delayed_after_a_reload(site):
         site.deployment.reload_host("host1")
 
 
-def test_write_of_a_mirror_is_dropped_after_a_switchover(site):
+@pytest.mark.parametrize("reloads", [False, True])
+def test_write_of_a_mirror_is_dropped_after_a_switchover(site, reloads):
     with ThreadPoolExecutor() as executor, site.destination.block_background_process():
         migration = executor.submit(migrate_storage, site)
         wait_for_mirrors(site, migration)
         write_block(site.source, "vdb", "newer")
         site.volumes[0].run("migrate", "--to host1 --force")
+        if reloads:
+            site.volumes[0].wait_for_status(lambda status: not status["migration_destination"],
+                                            "the handover's record")
+            site.deployment.reload_host("host1")
     with pytest.raises(CommandError):
         migration.result()
     site.wait_for_release(site.destination)
@@ -124,3 +130,19 @@ def test_domain_keeps_one_volume_and_copies_another_to_a_file(site):
     site.destination.run_domain_command("resume")
     check_destination(site)
     assert site.get_hosts() == {(None, None), ("host1", None)}
+
+
+def test_destination_activates_a_qcow2_volume_with_a_checkpoint(site):
+    site.source.run_domain_command("destroy")
+    site.wait_for_release(site.source)
+    run_tool("qemu-img", "create", "-f", "qcow2", site.volumes[0].attach("host0"), "16M")
+    site.volumes[0].run("detach")
+    site.xml = site.xml.replace("type='raw' cache", "type='qcow2' cache", 1)
+    site.boot(site.source)
+    site.source.run_domain_command(
+        "checkpoint-create-as", "first", "--diskspec", "vdb,checkpoint=bitmap",
+        "--diskspec", "vdc,checkpoint=no", "--diskspec", "vdd,checkpoint=no")
+    for device in ("vdb", "vdd"):
+        write_block(site.source, device, "source")
+    migrate_storage(site, "--migrate-disks", "vdd")
+    check_destination(site)

@@ -34,18 +34,24 @@ void wait_for_arrival(const LibvirtDomain& domain, const Process& qemu, const Vi
                       const Fifos& fifos) {
   using Clock = std::chrono::steady_clock;
   Clock::time_point query_time = Clock::time_point::max();
+  bool may_be_mirror = false;
   while (true) {
     const std::optional<std::string> volume = wait_for_write(fifos);  // Must precede the phase.
-    const IncomingPhase phase = virsh.get_incoming_phase(domain.name).value_or(kFinishing);
+    const IncomingPhase phase = virsh.get_incoming_phase(domain.name).value_or(kCopyingMemory);
     if (phase == kNone || qemu.wait_for_exit(0s)) return;
     if (!volume) continue;
+    may_be_mirror |= phase != kFinishing;
     query_time = std::min(query_time, Clock::now() + kQueryDelay);
     if (Clock::now() < query_time) continue;
     query_time = Clock::time_point::max();
     // libvirt ignores some failures to save the status file, so libvirtd must confirm the phase.
     const std::string state = virsh.get_domain_state(domain.uuid).value_or("");
     if (state.starts_with("running")) return;
-    if (phase == kCopyingStorage && absl::StrContains(state, "(migrating)")) {
+    if (!absl::StrContains(state, "(migrating)")) continue;
+    // QEMU can write a qcow2 image's header before it starts the CPUs. libvirt would have stopped a
+    // failed migration's domain within kQueryDelay.
+    if (!may_be_mirror) return;
+    if (phase == kCopyingStorage) {
       virsh.log_refused_mirror(domain.name, *volume).IgnoreError();
       qemu.kill().IgnoreError();
     }

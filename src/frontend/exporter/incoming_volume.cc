@@ -2,6 +2,13 @@
 
 namespace remora {
 
+// The previous daemon may have delayed a mutation beyond the switchover.
+IncomingVolume::IncomingVolume(Registry& registry, EventLoop& loop, AttachmentId id,
+                               ExportContext& context)
+    : registry_(registry), loop_(loop), id_(id), context_(context) {
+  await_first_mutation();
+}
+
 IncomingVolume::~IncomingVolume() {
   for (const Address requester : requesters_) post_reply(registry_, requester);
   const std::scoped_lock lock(registry_.mutex_);
@@ -12,7 +19,7 @@ void IncomingVolume::set_domain_uuid(const std::string& uuid) {
   const std::scoped_lock lock(registry_.mutex_);
   domain_uuid_ = uuid;
   registry_.volumes_[id_] = this;
-  context_.on_first_mutation = [this] { handle_first_mutation(); };
+  await_first_mutation();
 }
 
 void IncomingVolume::update_state(size_t connection_count) {
@@ -44,13 +51,17 @@ void IncomingVolume::post_reply(Registry& registry, Address requester) {
   });
 }
 
+void IncomingVolume::await_first_mutation() {
+  context_.on_first_mutation = [this] { handle_first_mutation(); };
+}
+
 // The NBD session announces a delayed mutation again when the barrier ends.
 void IncomingVolume::handle_first_mutation() {
   constexpr Duration kRetryInterval = 1ms;
   if (!context_.must_delay_first_mutation()) return request_switchovers();
   context_.update_barrier(has_watcher_barrier_, true);
   retry_timer_.start(kRetryInterval, [this] {
-    context_.on_first_mutation = [this] { handle_first_mutation(); };
+    await_first_mutation();
     context_.update_barrier(has_watcher_barrier_, false);
   });
 }
@@ -78,7 +89,7 @@ void IncomingVolume::request_switchovers() {
 }
 
 void IncomingVolume::cancel_requests() {
-  context_.on_first_mutation = [this] { handle_first_mutation(); };
+  await_first_mutation();
   for (const Address address : std::exchange(requested_volumes_, {})) {
     post_task(registry_, address, [requester = Address{&loop_, id_}](IncomingVolume* volume) {
       if (volume != nullptr) volume->handle_cancellation(requester);

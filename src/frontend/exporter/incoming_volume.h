@@ -21,8 +21,7 @@ class IncomingVolume {
     std::map<AttachmentId, IncomingVolume*> volumes_;
   };
 
-  IncomingVolume(Registry& registry, EventLoop& loop, AttachmentId id, ExportContext& context)
-      : registry_(registry), loop_(loop), id_(id), context_(context) {}
+  IncomingVolume(Registry& registry, EventLoop& loop, AttachmentId id, ExportContext& context);
   ~IncomingVolume();
 
   // Call it at each preparation for a domain.
@@ -40,6 +39,7 @@ class IncomingVolume {
   // Runs `task` on the volume's thread, with null if the volume is no longer registered.
   static void post_task(Registry& registry, Address address, Callback<void(IncomingVolume*)> task);
   static void post_reply(Registry& registry, Address requester);
+  void await_first_mutation();
   void handle_first_mutation();
   void request_switchovers();
   void cancel_requests();
