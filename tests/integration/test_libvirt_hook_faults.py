@@ -1,7 +1,8 @@
 """The libvirt hook with fenced domains, and with migrations that a fault leaves unfinished."""
 
 import fcntl
-from contextlib import contextmanager
+import subprocess
+from contextlib import contextmanager, nullcontext
 
 import nbd
 import pytest
@@ -204,3 +205,24 @@ def test_migration_back_to_an_unreachable_previous_host_keeps_its_attachments(de
         deployment.wait_until_up("host4")
         current.wait_for_release()
         assert get_hosts(volumes) == {("host4", None)}
+
+
+@pytest.mark.parametrize("has_pid_file, expected_error",
+                         [(True, "cannot identify the domain's QEMU"), (False, "was fenced")])
+def test_unidentified_qemu_is_not_taken_for_a_plain_start(deployment, volumes, has_pid_file,
+                                                          expected_error, monkeypatch):
+    """L70. The command line of the pid file's lock holder has no `-uuid`."""
+    (deployment.directory / "virsh").symlink_to("/bin/false")  # For the background process.
+    monkeypatch.setenv("PATH", str(deployment.directory), prepend=":")
+    Domain(deployment, "host0").start().stop()
+    domain = Domain(deployment, "host1")
+    for operation in ("migrate", "prepare"):
+        domain.run_hook(operation)
+    with pytest.raises(CommandError, match="cannot identify the domain's QEMU"):
+        domain.run_hook("started", "--pid-directory", deployment.directory)
+    command = ["sh", "-c", "echo; read line", "qemu", "-uuid", str(DOMAIN_UUID), "-incoming"]
+    with (subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as qemu,
+          lock_pid_file(deployment) if has_pid_file else nullcontext()):
+        qemu.stdout.readline()
+        with pytest.raises(CommandError, match=expected_error):
+            domain.run_hook("started", "--pid-directory", deployment.directory)

@@ -134,6 +134,12 @@ class LibvirtHost(GuestShell):
     def kill_qemu(self) -> None:
         self._end_process(f"run/libvirt/qemu/{DOMAIN_NAME}.pid", "KILL")
 
+    def hide_processes(self) -> None:
+        """Sets hidepid=2 on the /proc of this host's private mount and PID namespaces."""
+        subprocess.run(["nsenter", f"--pid=/proc/{self._process_id}/ns/pid_for_children",
+                        f"--mount=/proc/{self._process_id}/ns/mnt",
+                        "mount", "-o", "remount,hidepid=2", "/proc"], check=True)
+
     def restart_daemon(self) -> None:
         self._end_process("run/libvirtd.pid", "TERM")
         self.wait_until_ready()

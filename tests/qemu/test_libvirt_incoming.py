@@ -40,6 +40,23 @@ def test_slow_prepare_hook_changes_the_outcome_of_no_migration(site):
     assert site.get_hosts() == {(None, None)}
 
 
+def test_hidepid_admits_a_valid_migration(site):
+    """L70"""
+    site.destination.hide_processes()
+    site.source.migrate_to(site.destination, *LIVE_OPTIONS)
+    assert site.get_hosts() == {("host1", None)}
+
+
+def test_hidepid_admits_no_fenced_domain(site):
+    """L70"""
+    site.destination.hide_processes()
+    for volume in site.volumes:
+        volume.run("detach", "--force")
+    with pytest.raises(CommandError, match="was fenced"):
+        site.source.migrate_to(site.destination, *LIVE_OPTIONS)
+    assert site.get_hosts() == {(None, None)}
+
+
 def test_restore_ignores_the_mark_of_an_offline_migration(site):
     """L51"""
     state_path = str(site.deployment.directory / "state")

@@ -211,12 +211,30 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
                              });
 }
 
+struct DomainProcess {
+  Process process;
+  bool is_incoming;
+};
+
+// Fails if QEMU is not visible. A QEMU that runs as root works without a readable pid file.
+absl::StatusOr<DomainProcess> find_domain_process(const LibvirtDomain& domain,
+                                                  const std::string& pid_path,
+                                                  const VirshProxy& virsh) {
+  auto process = Process::find(pid_path).value_or(std::nullopt);
+  REMORA_ASSIGN_OR_RETURN(
+      const auto command_line,
+      virsh.read_qemu_command_line(domain.uuid, process ? process->get_pid() : 0));
+  if (!process) {
+    REMORA_ASSIGN_OR_RETURN(process, Process::open(command_line.pid));
+  }
+  return DomainProcess{*std::move(process), command_line.is_incoming};
+}
+
 // Only QEMU's arguments prove whether `prepare` was right to take this for a migration or a start.
 absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLinks& links,
-                                  const std::optional<Process>& qemu, const VirshProxy& virsh) {
-  const std::vector<Process> processes = find_incoming_qemu_processes(domain.uuid);
+                                  const DomainProcess& qemu, const VirshProxy& virsh) {
   const LibvirtLinks::IncomingMark mark = links.remove_incoming_mark();
-  if (mark == kWithoutSource && !processes.empty()) {
+  if (mark == kWithoutSource && qemu.is_incoming) {
     return absl::FailedPreconditionError(fmt::format(
         "the volumes of domain {} are not attached to the migration's source. If it uses "
         "them there, that instance was fenced; destroy it. A storage migration needs "
@@ -224,13 +242,14 @@ absl::Status check_started_domain(const LibvirtDomain& domain, const LibvirtLink
         domain.name));
   }
   if (mark == kWithSource) {
-    if (processes.empty()) {
+    if (!qemu.is_incoming) {
       return absl::FailedPreconditionError(
           fmt::format("volume {} is attached to another host", *domain.volumes.begin()));
     }
-    if (qemu) REMORA_RETURN_IF_ERROR(watch_storage_migration(domain, *qemu, virsh));
+    REMORA_RETURN_IF_ERROR(watch_storage_migration(domain, qemu.process, virsh));
   }
-  return watch_guest_start(processes, domain.vhost_user_sockets);
+  if (!qemu.is_incoming) return absl::OkStatus();
+  return watch_guest_start(qemu.process, domain.vhost_user_sockets);
 }
 
 // Uses the claims and not the XML, which lacks a disk that was unplugged.
@@ -293,12 +312,9 @@ absl::Status complete_incoming_migration(const fs::path& cluster_directory,
 }
 
 // Runs in the background, since libvirt has no hook at the end of a start or incoming migration.
-absl::Status follow_domain_start(const fs::path& cluster_directory,
-                                 const LibvirtHookArguments& arguments, const LibvirtDomain& domain,
-                                 const LibvirtLinks& links, const Process& qemu,
+absl::Status follow_domain_start(const fs::path& cluster_directory, const LibvirtDomain& domain,
+                                 const LibvirtLinks& links, const Process& qemu, bool is_incoming,
                                  const VirshProxy& virsh) {
-  const bool is_incoming =
-      arguments.operation == "started" && !find_incoming_qemu_processes(domain.uuid).empty();
   const auto owns_volumes = [&] { return owns_all_volumes(cluster_directory, domain, links); };
   REMORA_ASSIGN_OR_RETURN(const bool is_running,
                           wait_for_domain_start(virsh, domain, qemu, owns_volumes));
@@ -355,11 +371,13 @@ absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
   REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
   const std::string pid_path = get_pid_path(arguments.pid_directory, domain.name);
   const LibvirtLinks links(arguments.link_directory, domain.uuid, pid_path);
-  const auto qemu = Process::find(pid_path).value_or(std::nullopt);
-  if (qemu && !domain.volumes.empty() && virsh) {
-    REMORA_RETURN_IF_ERROR(start_background_process([&, &process = *qemu, &proxy = *virsh] {
+  absl::StatusOr<DomainProcess> qemu;
+  if (virsh && !domain.volumes.empty()) qemu = find_domain_process(domain, pid_path, *virsh);
+  if (virsh && qemu.ok()) {
+    const bool is_incoming = arguments.operation == "started" && qemu->is_incoming;
+    REMORA_RETURN_IF_ERROR(start_background_process([&, &proxy = *virsh] {
       watcher_virsh.reset();
-      follow_domain_start(cluster_directory, arguments, domain, links, process, proxy)
+      follow_domain_start(cluster_directory, domain, links, qemu->process, is_incoming, proxy)
           .IgnoreError();
     }));
   }
@@ -369,7 +387,8 @@ absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
   virsh.reset();
 
   if (watcher_virsh && !domain.volumes.empty()) {
-    REMORA_RETURN_IF_ERROR(check_started_domain(domain, links, qemu, *watcher_virsh));
+    REMORA_RETURN_IF_ERROR(qemu.status());
+    REMORA_RETURN_IF_ERROR(check_started_domain(domain, links, *qemu, *watcher_virsh));
     return "";
   }
   REMORA_RETURN_IF_ERROR(dispatch_operation(cluster_directory, arguments, domain, links));

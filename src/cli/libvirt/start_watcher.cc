@@ -1,9 +1,6 @@
 #include "cli/libvirt/start_watcher.h"
 
-#include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -20,13 +17,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool wait_for_refusal(const std::vector<Process>& processes, std::vector<StartFifo>& fifos) {
-  while (true) {
-    std::vector<pollfd> descriptors;
-    for (const Process& process : processes) {
-      if (!process.wait_for_exit(0s)) descriptors.push_back({process.get_pidfd(), POLLIN, 0});
-    }
-    if (descriptors.empty()) return false;
+bool wait_for_refusal(const Process& qemu, std::vector<StartFifo>& fifos) {
+  while (!qemu.wait_for_exit(0s)) {
+    std::vector<pollfd> descriptors{{qemu.get_pidfd(), POLLIN, 0}};
     for (StartFifo& fifo : fifos) {
       for (GuestStart start{}; read(fifo.file.get(), &start, sizeof start) > 0;) {
         if (start == GuestStart::kRefused) return true;
@@ -37,6 +30,7 @@ bool wait_for_refusal(const std::vector<Process>& processes, std::vector<StartFi
     if (std::ranges::all_of(fifos, &StartFifo::is_accepted)) return false;
     wait_until_readable(descriptors, 1h);
   }
+  return false;
 }
 
 }  // namespace
@@ -47,7 +41,7 @@ absl::StatusOr<StartFifo> create_start_fifo(const fs::path& link) {
   const fs::path socket = link.parent_path() / fs::read_symlink(link);
   StartFifo fifo{.socket_path = socket, .path = socket.string() + kGuestStartFifoSuffix};
   fs::remove(fifo.path);
-  struct stat socket_status{};
+  struct stat socket_status {};
   const bool has_owner = stat(socket.c_str(), &socket_status) == 0 ||
                          stat(socket.parent_path().c_str(), &socket_status) == 0;
   if (!has_owner || mkfifo(fifo.path.c_str(), 0600) != 0) {
@@ -60,35 +54,17 @@ absl::StatusOr<StartFifo> create_start_fifo(const fs::path& link) {
   return fifo;
 }
 
-std::vector<Process> find_incoming_qemu_processes(const std::string& domain_uuid) {
-  std::vector<Process> processes;
-  for (const fs::path& directory : fs::directory_iterator("/proc")) {
-    pid_t pid = 0;
-    if (!absl::SimpleAtoi(directory.filename().string(), &pid)) continue;
-    auto process = Process::open(pid);
-    const auto arguments = read_file(directory / "cmdline");
-    if (process.ok() && arguments.ok() &&
-        absl::StrContains(*arguments, fmt::format("-uuid{}{}", '\0', domain_uuid)) &&
-        absl::StrContains(*arguments, fmt::format("{0}-incoming{0}", '\0'))) {
-      processes.push_back(*std::move(process));
-    }
-  }
-  return processes;
-}
-
-absl::Status watch_guest_start(const std::vector<Process>& qemu_processes,
+absl::Status watch_guest_start(const Process& qemu,
                                const std::vector<fs::path>& vhost_user_sockets) {
-  if (qemu_processes.empty() || vhost_user_sockets.empty()) return absl::OkStatus();
+  if (vhost_user_sockets.empty()) return absl::OkStatus();
   std::vector<StartFifo> fifos;
   for (const fs::path& socket : vhost_user_sockets) {
     REMORA_ASSIGN_OR_RETURN(fifos.emplace_back(), create_start_fifo(socket));
   }
   return start_background_process([&] {
-    const bool is_refused = wait_for_refusal(qemu_processes, fifos);
+    const bool is_refused = wait_for_refusal(qemu, fifos);
     for (const StartFifo& fifo : fifos) unlink(fifo.path.c_str());
-    if (is_refused) {
-      for (const Process& process : qemu_processes) process.kill().IgnoreError();
-    }
+    if (is_refused) qemu.kill().IgnoreError();
   });
 }
 

@@ -20,13 +20,10 @@ struct StartFifo {
 // Creates and opens the FIFO of the socket to which `link` points: see kGuestStartFifoSuffix.
 absl::StatusOr<StartFifo> create_start_fifo(const std::filesystem::path& link);
 
-// Returns the domain's QEMU if it loads a migrated or saved state.
-std::vector<Process> find_incoming_qemu_processes(const std::string& domain_uuid);
-
-// Starts a background process that kills `qemu_processes` if the daemon refuses the guest on one of
+// Starts a background process that kills `qemu` if the daemon refuses the guest on one of
 // `vhost_user_sockets`. It ends once all have accepted the guest, or QEMU has exited.
 // The caller must have only one thread.
-absl::Status watch_guest_start(const std::vector<Process>& qemu_processes,
+absl::Status watch_guest_start(const Process& qemu,
                                const std::vector<std::filesystem::path>& vhost_user_sockets);
 
 }  // namespace remora::cli

@@ -1,5 +1,6 @@
 #include "cli/libvirt/virsh_proxy.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <sys/socket.h>
@@ -49,13 +50,28 @@ absl::StatusOr<std::string> serve_file_request(const std::string& request,
   return std::string(1, static_cast<char>(phase));
 }
 
-// A request is a UUID and any metadata element, or "/" and a request for a file. A reply is "-", or
-// "+" and the output.
+// `request` is UUID/EXPECTED_PID. Returns is_incoming as one digit, followed by the pid.
+absl::StatusOr<std::string> serve_process_request(const std::string& request) {
+  const std::pair<std::string, std::string> fields = absl::StrSplit(request, '/');
+  pid_t expected_pid = 0;
+  if (!is_uuid(fields.first) || !absl::SimpleAtoi(fields.second, &expected_pid))
+    return absl::InvalidArgumentError("request is not UUID/EXPECTED_PID");
+  REMORA_ASSIGN_OR_RETURN(const auto command_line,
+                          read_qemu_command_line(fields.first, expected_pid));
+  return fmt::format("{:d}{}", command_line.is_incoming, command_line.pid);
+}
+
+// A request is a UUID and any metadata element, "/" and a request for a file, or "?" and one for a
+// process. A reply is "-", or "+" and the output.
 void serve_requests(const FileDescriptor& socket, const std::string& pid_directory) {
   while (true) {
     const std::string request = receive_message(socket);
     if (request.starts_with('/')) {
       send_reply(socket, serve_file_request(request.substr(1), pid_directory));
+      continue;
+    }
+    if (request.starts_with('?')) {
+      send_reply(socket, serve_process_request(request.substr(1)));
       continue;
     }
     const std::string uuid = request.substr(0, request.find('<'));
@@ -104,6 +120,16 @@ absl::StatusOr<IncomingPhase> VirshProxy::get_incoming_phase(const std::string& 
 absl::Status VirshProxy::log_refused_mirror(const std::string& domain_name,
                                             const std::string& volume) const {
   return send_request(fmt::format("/{}/{}", domain_name, volume)).status();
+}
+
+absl::StatusOr<QemuCommandLine> VirshProxy::read_qemu_command_line(const std::string& uuid,
+                                                                   pid_t expected_pid) const {
+  const auto reply = send_request(fmt::format("?{}/{}", uuid, expected_pid));
+  if (pid_t pid = 0; reply.ok() && absl::SimpleAtoi(reply->substr(1), &pid))
+    return QemuCommandLine{.pid = pid, .is_incoming = reply->starts_with('1')};
+  return absl::FailedPreconditionError(
+      fmt::format("cannot identify the domain's QEMU by `-uuid` in /proc/{}/cmdline",
+                  expected_pid == 0 ? "*" : std::to_string(expected_pid)));
 }
 
 absl::StatusOr<std::string> VirshProxy::send_request(const std::string& request) const {

@@ -5,12 +5,15 @@
 #include <string>
 
 #include "cli/libvirt/domain_status.h"
+#include "cli/libvirt/qemu_command_line.h"
 #include "os/file_descriptor.h"
 
 namespace remora::cli {
 
-// Runs two fixed virsh commands, and the functions of domain_status.h, in a process that keeps root
-// after the hook has dropped it. That process exits once every copy of this object is destroyed.
+// Runs two fixed virsh commands, and the functions of domain_status.h and qemu_command_line.h, in a
+// process that keeps root after the hook has dropped it. That process exits once every copy of this
+// object is destroyed.
+//
 // The commands block while libvirt runs a hook. Only one process at a time may send requests.
 class VirshProxy {
  public:
@@ -23,6 +26,8 @@ class VirshProxy {
   absl::Status set_metadata(const std::string& uuid, const std::string& element) const;
   absl::StatusOr<IncomingPhase> get_incoming_phase(const std::string& domain_name) const;
   absl::Status log_refused_mirror(const std::string& domain_name, const std::string& volume) const;
+  absl::StatusOr<QemuCommandLine> read_qemu_command_line(const std::string& uuid,
+                                                         pid_t expected_pid) const;
 
  private:
   explicit VirshProxy(FileDescriptor socket) : socket_(std::move(socket)) {}
