@@ -96,6 +96,13 @@ absl::Status GuestExit::resolve_migrations(const std::set<std::string>& volumes)
   return run_for_each_volume(cluster_directory_, volumes, resolve_migration);
 }
 
+absl::Status GuestExit::check_host_is_not_destination(const std::string& volume) const {
+  const auto& attachments = states_.at(volume).attachments;
+  if (!attachments.ok() || attachments->destination().host() != host_) return attachments.status();
+  return absl::FailedPreconditionError(
+      fmt::format("volume {} is attached to host {}", volume, attachments->owner().host()));
+}
+
 absl::Status GuestExit::resolve_own_attachment(PlacementClient& client, const std::string& volume) {
   REMORA_ASSIGN_OR_RETURN(const bool is_passed, pass_to_vm_host(client, volume));
   const Entry& owner = states_.at(volume).attachments->owner();
@@ -114,6 +121,12 @@ void GuestExit::refresh_states(const std::set<std::string>& volumes) {
   const auto refresh_state = [&](PlacementClient& client, const std::string& volume) {
     auto& attachments = states_.at(volume).attachments = list_attachments(client, volume);
     if (absl::IsNotFound(attachments.status())) attachments = proto::VolumeAttachments();
+    // Until a destination's takeover opens its epoch, the listing omits the migration's source.
+    if (attachments.ok() && attachments->owner().host() == host_ &&
+        attachments->destination().host() == host_) {
+      attachments = absl::UnavailableError(
+          fmt::format("volume {} has an unfinished takeover by host {}", volume, host_));
+    }
     return absl::OkStatus();
   };
   run_for_each_volume(cluster_directory_, volumes, refresh_state).IgnoreError();

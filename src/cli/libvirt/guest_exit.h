@@ -68,6 +68,9 @@ class GuestExit {
   // to a host that has their VM, and fails if one may have it. Otherwise ends the attachment of a
   // stopped domain, so that no request for that instance applies to the new one.
   absl::Status resolve_migrations(const std::set<std::string>& volumes);
+  // Uses the listing of resolve_migrations(). A prepared destination may become the owner at any
+  // time, and an attach would then succeed although the VM runs on the source.
+  absl::Status check_host_is_not_destination(const std::string& volume) const;
 
  private:
   struct VolumeState {

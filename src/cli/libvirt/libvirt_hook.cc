@@ -165,6 +165,9 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   if (mark == kWithSource)
     return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration,
                         unreleased_volumes, start_time);
+  for (const std::string& volume : domain.volumes) {
+    REMORA_RETURN_IF_ERROR(earlier_exit.check_host_is_not_destination(volume));
+  }
   const Deadline deadline = start_time + start_timeout;
   REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume,
                                       unreleased_volumes, deadline));

@@ -41,7 +41,7 @@ absl::StatusOr<StartFifo> create_start_fifo(const fs::path& link) {
   const fs::path socket = link.parent_path() / fs::read_symlink(link);
   StartFifo fifo{.socket_path = socket, .path = socket.string() + kGuestStartFifoSuffix};
   fs::remove(fifo.path);
-  struct stat socket_status {};
+  struct stat socket_status{};
   const bool has_owner = stat(socket.c_str(), &socket_status) == 0 ||
                          stat(socket.parent_path().c_str(), &socket_status) == 0;
   if (!has_owner || mkfifo(fifo.path.c_str(), 0600) != 0) {

@@ -1,0 +1,13 @@
+# W98: a start on a failed migration's destination took the running source's disk
+
+- **Found by** an independent model tester of clients. Version 0.4.0 has it too.
+- **Symptom:** a destination's host failed at the switchover, and the source resumed. An autostart on the rebooted destination
+  succeeded, and the source's writes failed.
+- **Causes:** the restarted daemon takes the volume over while the hook runs.
+  1. Until that epoch opens, the listing names the destination as owner and destination, and omits the source. The hook saw no VM,
+     and detached the volume.
+  2. If the listing preceded the takeover, the hook relied on a refusal of its attach. By then its host was the owner.
+- **Fix:** the hook repeats a listing of the first kind, and refuses the start itself after one of the second. Neither needs a
+  field that a placement service of 0.4.0 lacks.
+- **Tests:** `test_libvirt_hook_takeover.py`.
+- **Cost:** a start or release waits for the takeover. A refused start also aborts an administrator's unused preparation for that host.
