@@ -8,8 +8,11 @@ switchover was recorded, the destination restarted, or the source returned for l
 - **Cause:** [W91's fix](W91-fence-of-a-source-ends-its-destination.md) took a report without a later epoch for proof that no switchover had happened.
 - **Fix:** the command also inspects the members. If one has the release, it finishes the switchover, as `volume migrate` would.
   Failing instead would last until the guest writes.
-- **Cost:** up to 1 s more for a volume with a prepared migration and a silent member.
-- **Limit:** it does not cover an abort, whose destination takes over only with proof from the owner.
+- **Correction,** found by an independent model tester of the fix: the wait for the source's own member made the command expire with a slow etcd.
+  It skips that member, and those that count as down.
+- **Cost:** one more call to each member of a volume with a prepared migration. The volume stays on the destination even if its guest has exited.
+- **Limit:** it does not cover an abort, whose destination takes over only with proof from the owner, or an unprepared migration,
+  whose destination the record does not name. The test is an expected failure for the latter.
 - **Test:** `test_fence_of_the_source_finishes_a_restarted_destinations_switchover`.
 
 ## G80 (open): that destination's reads wait

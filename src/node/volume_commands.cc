@@ -61,16 +61,21 @@ StatusCallback fence_source_before(Attachment& attachment, StatusCallback done) 
 }
 
 // The new revision invalidates an earlier command's claim that has not reached etcd yet.
-StatusCallback rewrite_record_before(Attachment& attachment, StatusCallback done) {
-  return [&attachment, done = std::move(done)](const absl::Status& status) mutable {
-    if (!status.ok()) return done(status);
-    attachment.get_owner()->change_settings(
-        [](proto::VolumeRecord& record) {
-          record.set_swap_token(record.swap_token() + 1);
-          return absl::OkStatus();
-        },
-        std::move(done));
-  };
+StatusCallback rewrite_record_before(Attachment& attachment, EventLoop& loop, Instant deadline,
+                                     StatusCallback done) {
+  return
+      [&attachment, &loop, deadline, done = std::move(done)](const absl::Status& status) mutable {
+        if (!status.ok()) return done(status);
+        attachment.get_owner()->change_settings(
+            [&loop, deadline](proto::VolumeRecord& record) {
+              if (loop.get_time() >= deadline)
+                return absl::DeadlineExceededError(
+                    "etcd did not store the volume's record before the command's deadline");
+              record.set_swap_token(record.swap_token() + 1);
+              return absl::OkStatus();
+            },
+            std::move(done), deadline);
+      };
 }
 
 }  // namespace
@@ -169,7 +174,8 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
   if (request.has_vm()) done = record_vm_before(*attachment, request.vm(), std::move(done));
   if (request.is_forced()) done = fence_source_before(*attachment, std::move(done));
   if (request.is_forced() && !request.is_internal() && !is_new)
-    done = rewrite_record_before(*attachment, std::move(done));
+    done = rewrite_record_before(*attachment, host_.loop, get_deadline(host_, request),
+                                 std::move(done));
   attachment->await_serving(std::move(done));
 }
 

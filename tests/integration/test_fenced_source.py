@@ -4,7 +4,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, nullcontext, suppress
 
 import nbd
 import pytest
@@ -90,31 +90,37 @@ def test_fence_of_the_source_spares_a_destination_that_counts_as_down(cluster, f
 
 
 @pytest.fixture
-def restarted_guest(cluster, firewall):
+def restarted_guest(cluster, firewall, is_prepared):
     """Has written on host4, which restarted before it recorded the switchover. host0 is down."""
     guest = create_filled_guest(cluster, MIB)
-    guest.connect(guest.volume.prepare_migration("host4"))
-    guest.check_content()
-    with firewall.separate_processes(["host4"], ["etcd"]):
+    if is_prepared:
+        guest.volume.prepare_migration("host4")
+    with firewall.separate_processes(["host0", "host4"], ["etcd"]):
+        guest.connect(guest.volume.migrate("host4"))
         guest.write()
         kill_hosts(cluster, "host0", "host4")
         cluster.restart("etcd")  # It would receive a retransmission from the closed socket.
     cluster.restart("host4")
     cluster.wait_for_leader()
     wait_until(lambda: cluster.get_host("host4")["is_up"])
-    guest.connect(guest.uri)
     return guest
 
 
-def test_fence_of_the_source_finishes_a_restarted_destinations_switchover(cluster, restarted_guest):
-    """W94"""
-    assert cluster.run("host fence host0")["detached_volumes"] == []
+@pytest.mark.parametrize("is_prepared", [True, False])
+def test_fence_of_the_source_finishes_a_restarted_destinations_switchover(cluster, restarted_guest,
+                                                                          is_prepared):
+    detached_volumes = cluster.run("host fence host0")["detached_volumes"]
+    with nullcontext() if is_prepared else expect_bug("W94"):
+        assert detached_volumes == []
+    restarted_guest.connect(restarted_guest.uri)
     restarted_guest.check_content()
     restarted_guest.write()
     assert restarted_guest.volume.get_status()["owner"] == "host4"
 
 
+@pytest.mark.parametrize("is_prepared", [True])
 def test_restarted_destination_reads_without_its_source(restarted_guest):
+    restarted_guest.connect(restarted_guest.uri)
     cookie = restarted_guest.handle.aio_pread(nbd.Buffer(4096), 0)
     with expect_bug("G80", TimeoutError):
         wait_until(lambda: is_command_complete(restarted_guest.handle, cookie), timeout_s=8)

@@ -33,10 +33,16 @@ proto::DetachVolumeResponse make_kept_response(bool is_attachment_kept) {
 
 // `done` receives true if a member shows that the owner has released to its prepared destination.
 // An abort's destination cannot be made to take over, so its release does not count.
-void find_prepared_release(Context context, const proto::VolumeRecord& record,
-                           Callback<void(bool)> done) {
+void find_prepared_release(Context context, proto::VolumeRecord record, Callback<void(bool)> done) {
   if (!record.has_successor() || record.successor().is_abort() || record.is_forced())
     return done(false);
+  // A silent host would use up the command's time.
+  auto& members = *record.mutable_members();
+  const auto may_be_silent = [&](const proto::Member& member) {
+    return member.host() == record.attachment().host() ||
+           !context.hosts.get_host(member.host()).is_up;
+  };
+  members.erase(std::remove_if(members.begin(), members.end(), may_be_silent), members.end());
   find_member_report(
       context, record,
       [epoch = record.opened_epoch(),
