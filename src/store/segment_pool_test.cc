@@ -6,6 +6,8 @@
 namespace remora::store {
 namespace {
 
+constexpr uint64_t kSegmentBlocks = kMinSegmentBytes / kBlockBytes;
+
 // Tracks what a file system would allocate, and when it would change the file's metadata.
 class SparseFile final : public Disk {
  public:
@@ -54,6 +56,7 @@ class SparseFile final : public Disk {
   uint64_t allocation_count = 0;
   bool reserves_space = true;             // A copy-on-write file system does not.
   bool deallocation_needs_space = false;  // As on XFS.
+  bool has_competing_writer = false;      // It allocates each deallocated block.
 
  private:
   enum class State : uint8_t { kHole, kAllocated, kWritten };
@@ -68,7 +71,7 @@ class SparseFile final : public Disk {
         return false;
       }
       if (state == State::kHole) --free_block_count;
-      if (next == State::kHole) ++free_block_count;
+      if (next == State::kHole && !has_competing_writer) ++free_block_count;
       state = next;
       ++metadata_change_count;
     }
@@ -115,6 +118,21 @@ class SegmentPoolTest : public StoreFixture {
     ASSERT_EQ(flush(get_replica()), IoError::kNone);
     restart();
     expect_all_blocks_readable();
+  }
+
+  void checkpoint_and_restart() {
+    ASSERT_EQ(wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); }),
+              absl::OkStatus());
+    restart();
+  }
+
+  // Requires that the free segments are at the end of the file, which start-up deallocates.
+  void restart_without_reserved_segments() {
+    scheduler.run_for(5s);
+    file.free_block_count = 0;
+    file.has_competing_writer = true;
+    checkpoint_and_restart();
+    file.has_competing_writer = false;
   }
 
   SparseFile file{process, disk};
@@ -219,6 +237,27 @@ TEST_F(SegmentPoolTest, FullFileSystemIsCleaned) {
   expect_resumed_store();
 }
 
+// G85
+TEST_F(SegmentPoolTest, FillOfAHoleGetsReservedSpace) {
+  scheduler.run_for(5s);
+  file.free_block_count = 0;
+  EXPECT_EQ(fill(get_replica(), {BlockIndex(0), 1, Sequence(1), false}), IoError::kNone);
+}
+
+// G85
+TEST_F(SegmentPoolTest, BatchInAHoleGetsTheLastReservedSpace) {
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);  // Allocates the attestation block.
+  restart_without_reserved_segments();
+  // The log selects a hole as its next segment.
+  for (uint64_t count = 0; count < kSegmentBlocks; ++count)
+    ASSERT_EQ(write(0, 1, RecordKind::kZero), IoError::kNone);
+  file.free_block_count = kSegmentBlocks;
+  scheduler.run_for(5s);
+  ASSERT_EQ(file.free_block_count, 0);
+  for (uint64_t count = 0; count < kSegmentBlocks; ++count)
+    ASSERT_EQ(write(0, 1, RecordKind::kZero), IoError::kNone);
+}
+
 // G81
 TEST_F(SegmentPoolTest, DeallocationWithoutSpaceOnlyPausesTheStore) {
   file.deallocation_needs_space = true;
@@ -285,6 +324,55 @@ TEST_F(SegmentPoolTest, StoreWithAFullMapCloses) {
   map_state.is_full = true;
   wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); });
   close_store();
+}
+
+// G85. The reservation target is 7 segments, close to the 6 of a store with 8 MiB segments.
+class SmallPoolTest : public SegmentPoolTest {
+ protected:
+  SmallPoolTest() : SegmentPoolTest(79) {}
+
+  bool wait_for_free_space() {
+    scheduler.run_for(10ms);  // The first reservations after a restart.
+    return scheduler.run_until([&] { return !store->get_usage().is_file_system_full; });
+  }
+
+  void create_garbage_without_reserved_segments() {
+    scheduler.run_for(5s);
+    for (uint64_t block = 0; block < 40 * kSegmentBlocks; block += 8) {
+      ASSERT_EQ(write(block, 8), IoError::kNone);
+      scheduler.run_for(100ms);  // With a complete pool, the log uses segments in ascending order.
+    }
+    restart_without_reserved_segments();
+    for (uint64_t block = 0; block < 40 * kSegmentBlocks; block += kSegmentBlocks)
+      ASSERT_EQ(write(block, 16, RecordKind::kZero), IoError::kNone);
+    scheduler.run_for(20s);
+    ASSERT_EQ(store->get_activity().cleaned_bytes, 0);
+  }
+};
+
+TEST_F(SmallPoolTest, CleaningResumesAfterEachRestart) {
+  file.free_block_count = 2700;
+  for (int round = 0; round < 20; ++round) {
+    for (int count = 0; count < 300; ++count) {
+      if (write(scheduler.get_random().draw_index(200) * 8, 8) != IoError::kNone) break;
+    }
+    checkpoint_and_restart();
+    ASSERT_TRUE(wait_for_free_space()) << "round " << round;
+  }
+  expect_all_blocks_readable();
+}
+
+TEST_F(SmallPoolTest, OneReservedSegmentSufficesForCleaning) {
+  create_garbage_without_reserved_segments();
+  file.free_block_count = kSegmentBlocks;
+  expect_resumed_store();
+}
+
+// Known issue G85: a restart closes the cleaner's destination, and a new one needs a whole segment.
+TEST_F(SmallPoolTest, CleaningResumesWithoutAReservedSegment) {
+  create_garbage_without_reserved_segments();
+  const bool has_free_space = wait_for_free_space();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_free_space), "has_free_space");
 }
 
 // G8

@@ -17,7 +17,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                  pool.handle_allocation();
                  cleaner.schedule_cleaning();
                }),
-      pool(device, geometry, segments),
+      pool(device, geometry, segments, [this] { cleaner.schedule_cleaning(); }),
       cache(device, geometry, options.map_cache_bytes),
       merger(geometry, options.map_cache_bytes),
       log(device, geometry, segments, trigger, memory, [this] { attester.schedule_attestation(); }),
@@ -40,6 +40,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                    }),
       cleaner({device, geometry, replicas, checkpointer}, segments, trigger, extent_writer),
       scrubber(device, geometry, segments, replicas, checkpointer, trigger, options.scrub_period) {
+  device.set_blocked_write_listener([this] { pool.free_space_for_writes(); });
   device.set_full_map_listener([this] {
     pool.free_space_for_map();
     checkpointer.fail_waiters(absl::ErrnoToStatus(ENOSPC, "cannot write the map database"));

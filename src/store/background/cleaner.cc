@@ -50,6 +50,8 @@ double Cleaner::get_pressure() const {
 // A relocator may need one segment before a checkpoint frees its victim, and the log another. Using
 // the reserve makes appends fail, so it is used only if nothing else is about to free a segment.
 bool Cleaner::has_space_for_relocator() const {
+  // Its destination could be a hole, or a replica's own segment, which ENOSPC would close.
+  if (segments_.is_growth_unknown()) return false;
   const bool is_only_source = busy_count_ == 0 && !segments_.has_cleaned_segments();
   const uint64_t free_count =
       segments_.is_growth_blocked() ? segments_.get_reserved_count() : segments_.get_free_count();

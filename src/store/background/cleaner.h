@@ -14,7 +14,7 @@ class Cleaner {
   Cleaner(const LiveBlockScan::Context& context, SegmentTable& segments, CheckpointTrigger& trigger,
           ExtentWriter& writer);
 
-  // Called when space was allocated or a checkpoint has finished.
+  // Called when space was allocated or reserved, or a checkpoint has finished.
   void schedule_cleaning();
   // Cleaning starts above 0, and uses all relocators and the shortest pauses from 1.
   double get_pressure() const;

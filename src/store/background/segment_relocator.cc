@@ -32,9 +32,18 @@ void SegmentRelocator::write_slices() {
 bool SegmentRelocator::write_next_slice() {
   for (; !remainder_.empty() && remainder_.front().data.empty(); remainder_ = remainder_.subspan(1))
     has_unreadable_blocks_ = true;
-  if (remainder_.empty() || !segments_.has_space_for_cleaning()) return false;
+  if (remainder_.empty()) return false;
   const ReplicaKey key = remainder_.front().replica_key;
-  const Buffer data(kMaxTransferBlocks * kBlockBytes);
+  // Nothing would close a segment of a deleted replica.
+  const ReplicaKey stream =
+      replicas_.check_replica(key) == IoError::kNone ? key : ExtentWriter::kSharedStream;
+  // The destination may have been the last segment. Only a finished victim replaces it.
+  const uint64_t max_block_count =
+      segments_.has_space_for_cleaning()
+          ? kMaxTransferBlocks
+          : std::min<uint64_t>(kMaxTransferBlocks, writer_.count_remaining_blocks(stream));
+  if (max_block_count == 0) return false;
+  const Buffer data(max_block_count * kBlockBytes);
   const bool is_shared = writer_.is_space_low();
   size_t size_bytes = 0;
   for (const LiveBlockScan::Block& block : remainder_) {
@@ -46,10 +55,8 @@ bool SegmentRelocator::write_next_slice() {
   const auto blocks = remainder_.first(size_bytes / kBlockBytes);
   remainder_ = remainder_.subspan(blocks.size());
   ++pending_write_count_;
-  // Nothing would close a segment of a deleted replica.
-  const bool exists = replicas_.check_replica(key) == IoError::kNone;
   writer_.write_blocks(
-      exists ? key : ExtentWriter::kSharedStream, data.slice(0, size_bytes),
+      stream, data.slice(0, size_bytes),
       [this, blocks](const ExtentWriter::Addresses& addresses) { update_map(blocks, addresses); });
   return true;
 }

@@ -78,6 +78,11 @@ void Device::finish_write(Write write, IoError error) {
   retry_timer_.start(kSpaceRetryDelay, [this] {
     for (Write& blocked : std::exchange(blocked_writes_, {})) submit_write(std::move(blocked));
   });
+  if (blocked_write_listener_) blocked_write_listener_();
+}
+
+bool Device::has_blocked_synced_write() const {
+  return std::ranges::count(blocked_writes_, Disk::Durability::kSynced, &Write::durability) > 0;
 }
 
 void Device::read_in_background(Address address, const Buffer& buffer, Disk::Completion done) {

@@ -48,6 +48,11 @@ class Device {
   void set_full_map_listener(Callback<void()> listener) {
     full_map_listener_ = std::move(listener);
   }
+  bool has_blocked_synced_write() const;
+  // `listener` runs periodically while a write waits for space.
+  void set_blocked_write_listener(Callback<void()> listener) {
+    blocked_write_listener_ = std::move(listener);
+  }
   // Keeps the first `status` that is not OK.
   void record_status(const absl::Status& status);
   // Takes the device out of service. `done` runs once no request or job is pending, so it may
@@ -139,6 +144,7 @@ class Device {
   bool waits_for_space_ = false;
   bool is_map_full_ = false;
   Callback<void()> full_map_listener_;
+  Callback<void()> blocked_write_listener_;
   absl::Status health_;
   StoreActivity activity_;
   std::set<Address> unreadable_addresses_;  // Since the last successful read.

@@ -15,7 +15,7 @@ struct PendingWrite {
 
 void ExtentWriter::write_blocks(ReplicaKey replica_key, const Buffer& data,
                                 Callback<void(const Addresses&)> done) {
-  const ReplicaKey stream = is_space_low() ? kSharedStream : replica_key;
+  const ReplicaKey stream = select_stream(replica_key);
   const uint64_t block_count = data.size() / kBlockBytes;
   const auto write = std::make_shared<PendingWrite>(PendingWrite{.done = std::move(done)});
   write->addresses.reserve(block_count);
@@ -47,6 +47,11 @@ void ExtentWriter::release_blocks(const Addresses& addresses) {
 uint64_t ExtentWriter::count_contiguous_blocks(std::span<const Address> addresses) const {
   const Address segment_end = geometry_.get_address(geometry_.get_segment(addresses.front()) + 1);
   return std::min<uint64_t>(addresses.size(), segment_end - addresses.front());
+}
+
+uint64_t ExtentWriter::count_remaining_blocks(ReplicaKey replica_key) const {
+  const auto open = open_extents_.find(select_stream(replica_key));
+  return open == open_extents_.end() ? 0 : open->second.block_count;
 }
 
 void ExtentWriter::close_segment(ReplicaKey replica_key) {

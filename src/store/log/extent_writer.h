@@ -30,6 +30,9 @@ class ExtentWriter {
   // Returns the length of the first extent of one write's `addresses`.
   uint64_t count_contiguous_blocks(std::span<const Address> addresses) const;
 
+  // Returns how many blocks write_blocks() accepts for `replica_key` without allocating a segment.
+  uint64_t count_remaining_blocks(ReplicaKey replica_key) const;
+
   void close_segment(ReplicaKey replica_key);
   bool is_space_low() const;
   void close_segments_if_space_is_low();
@@ -40,6 +43,9 @@ class ExtentWriter {
     uint64_t block_count = 0;
   };
 
+  ReplicaKey select_stream(ReplicaKey replica_key) const {
+    return is_space_low() ? kSharedStream : replica_key;
+  }
   Extent allocate_extent(ReplicaKey stream, uint64_t max_block_count);
 
   Device& device_;

@@ -19,11 +19,13 @@ constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
 
-SegmentPool::SegmentPool(Device& device, const Geometry& geometry, SegmentTable& segments)
+SegmentPool::SegmentPool(Device& device, const Geometry& geometry, SegmentTable& segments,
+                         Callback<void()> on_change)
     : device_(device),
       geometry_(geometry),
       segments_(segments),
       free_(segments.get_free_segments()),
+      on_change_(std::move(on_change)),
       zeros_(kUrgentSliceBlocks * kBlockBytes),
       pause_timer_(device.get_loop()),
       retry_timer_(device.get_loop()),
@@ -62,6 +64,7 @@ void SegmentPool::schedule_maintenance() {
   if (!geometry_.is_thin) return;
   reserve_segment();
   if (!std::exchange(is_busy_, true)) pause_timer_.start(kPause, [this] { run_maintenance(); });
+  on_change_();
 }
 
 void SegmentPool::free_space_for_map() {
@@ -70,7 +73,13 @@ void SegmentPool::free_space_for_map() {
                  *segment);
     return deallocate_lent_segment(*segment);
   }
-  needs_space_for_map_ = true;
+  is_deallocation_requested_ = true;
+  schedule_maintenance();
+}
+
+void SegmentPool::free_space_for_writes() {
+  postpone_reservations();
+  is_deallocation_requested_ = true;
   schedule_maintenance();
 }
 
@@ -102,6 +111,9 @@ bool SegmentPool::can_take_segment() const {
 }
 
 void SegmentPool::reserve_segment() {
+  if (segments_.is_growth_unknown() &&
+      free_.count_reserved() + prewriting_count_ >= segments_.get_reservation_target())
+    segments_.set_growth_state(GrowthState::kUnblocked);
   if (is_reserving_ || retry_timer_.is_running() || device_.is_map_full()) return;
   const uint64_t target_count =
       segments_.get_reservation_target() +
@@ -110,9 +122,13 @@ void SegmentPool::reserve_segment() {
   static constexpr std::array kPreference{Backing::kUnknown, Backing::kHole};
   const std::optional<SegmentIndex> segment =
       can_take_segment() ? free_.take_lowest(kPreference) : std::nullopt;
-  if (!segment) return segments_.set_growth_blocked(false);
+  if (!segment) return segments_.set_growth_state(GrowthState::kUnblocked);
   is_reserving_ = true;
   reserve_range(*segment, take_adjacent_holes(*segment));
+}
+
+void SegmentPool::postpone_reservations() {
+  retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
 }
 
 // Returns the end of a range that lasts for at least 1/8 s.
@@ -135,9 +151,12 @@ void SegmentPool::reserve_range(SegmentIndex begin, SegmentIndex end) {
   const Address address = geometry_.get_address(begin);
   const uint64_t block_count = geometry_.get_address(end) - address;
   device_.allocate(address, block_count, [=, this](IoError error) {
-    segments_.set_growth_blocked(error == IoError::kNoSpace);
-    if (error != IoError::kNoSpace) return finish_reservation(begin, end, Backing::kAllocated);
-    if (end == begin + 1) retry_timer_.start(kRetryDelay, [this] { schedule_maintenance(); });
+    if (error != IoError::kNoSpace) {
+      if (segments_.is_growth_blocked()) segments_.set_growth_state(GrowthState::kUnknown);
+      return finish_reservation(begin, end, Backing::kAllocated);
+    }
+    segments_.set_growth_state(GrowthState::kBlocked);
+    if (end == begin + 1) postpone_reservations();
     device_.try_deallocate(address, block_count,
                            [=, this](IoError) { finish_reservation(begin, end, Backing::kHole); });
   });
@@ -150,10 +169,12 @@ void SegmentPool::finish_reservation(SegmentIndex begin, SegmentIndex end, Backi
 }
 
 void SegmentPool::run_maintenance() {
+  // A blocked log cannot advance to the segments that are reserved for it.
+  const uint64_t min_retained_count = device_.has_blocked_synced_write() ? 0 : kLogReserveSegments;
   // Checkpoints free segments in bursts, which a busy log consumes before the next one.
   const uint64_t retained_count =
-      std::exchange(needs_space_for_map_, false)
-          ? kLogReserveSegments
+      std::exchange(is_deallocation_requested_, false)
+          ? min_retained_count
           : segments_.get_reservation_target() + count_recent_allocations();
   const bool has_unwritten = free_.count_backed(Backing::kAllocated) > 0;
   if (can_take_segment()) {

@@ -10,7 +10,9 @@ namespace remora::store {
 // batches change no file system metadata. It returns those that the recent rate does not need.
 class SegmentPool {
  public:
-  SegmentPool(Device& device, const Geometry& geometry, SegmentTable& segments);
+  // `on_change` runs whenever the reserved segments or the growth state may have changed.
+  SegmentPool(Device& device, const Geometry& geometry, SegmentTable& segments,
+              Callback<void()> on_change);
 
   // Writes zeros to a range that nothing else uses, and syncs them.
   void prewrite(Address begin, Address end, Duration pause, Disk::Completion done);
@@ -20,6 +22,8 @@ class SegmentPool {
   // Returns one reserved segment, because only a checkpoint can free more, but not the log's last.
   // A preallocated store lends one instead.
   void free_space_for_map();
+  // Returns one reserved segment, because a write to an unreserved one failed with ENOSPC.
+  void free_space_for_writes();
   // Keeps the free segments in `hole_blocks` lent. Precedes SegmentTable::finish_recovery().
   void restore_lent_segments(const BlockSet& hole_blocks);
 
@@ -29,6 +33,7 @@ class SegmentPool {
   uint64_t count_recent_allocations() const { return window_count_ + previous_window_count_; }
   bool can_take_segment() const;
   void reserve_segment();
+  void postpone_reservations();
   SegmentIndex take_adjacent_holes(SegmentIndex begin);
   void reserve_range(SegmentIndex begin, SegmentIndex end);
   void finish_reservation(SegmentIndex begin, SegmentIndex end, Backing backing);
@@ -42,16 +47,17 @@ class SegmentPool {
   Geometry geometry_;
   SegmentTable& segments_;
   FreeSegments& free_;
+  Callback<void()> on_change_;
   Buffer zeros_;
   Timer pause_timer_;
-  Timer retry_timer_;          // Runs after a failed reservation.
+  Timer retry_timer_;          // Runs after a reservation or a write failed with ENOSPC.
   Timer window_timer_;         // Runs while segments are being allocated.
   uint64_t window_count_ = 0;  // Of allocations.
   uint64_t previous_window_count_ = 0;
   uint64_t prewriting_count_ = 0;
   bool is_reserving_ = false;
   bool is_busy_ = false;
-  bool needs_space_for_map_ = false;
+  bool is_deallocation_requested_ = false;  // For the map or a blocked write.
 };
 
 }  // namespace remora::store

@@ -72,8 +72,8 @@ std::optional<SegmentIndex> SegmentTable::allocate(uint64_t spared_count) {
   static constexpr std::array kWrittenLast{Backing::kAllocated, Backing::kUnknown, Backing::kHole,
                                            Backing::kWritten};
   const std::optional<SegmentIndex> index = free_.take_lowest(
-      free_.count_backed(Backing::kWritten) > spared_count || is_growth_blocked_ ? kWrittenFirst
-                                                                                 : kWrittenLast);
+      free_.count_backed(Backing::kWritten) > spared_count || is_growth_blocked() ? kWrittenFirst
+                                                                                  : kWrittenLast);
   if (!index) return std::nullopt;
   REMORA_CHECK(get_segment(*index).state == State::kFree);
   hold(*index);

@@ -20,6 +20,13 @@ enum class SpaceLevel : uint8_t {
   kSharedExtentSegment = 8,
 };
 
+// Whether the file system has space for the segments that the pool reserves.
+enum class GrowthState : uint8_t {
+  kUnknown,  // From start-up or the end of kBlocked until the reservation target is reached.
+  kUnblocked,
+  kBlocked,  // The last reservation failed with ENOSPC.
+};
+
 // Decides when a segment may be reused, and accounts for space. Performs no I/O.
 //
 // Whatever may still add references to a segment to the block map *holds* it: a writer, a tail
@@ -84,15 +91,15 @@ class SegmentTable {
   // of being refused. Zero unless cleaning is far behind.
   Duration get_backpressure_delay() const;
   bool has_space_for_data() const { return get_usable_count() > kDataReserveSegments; }
-  // Whether the pool's last attempt to reserve a segment found the file system full.
-  void set_growth_blocked(bool is_blocked) { is_growth_blocked_ = is_blocked; }
-  bool is_growth_blocked() const { return is_growth_blocked_; }
+  void set_growth_state(GrowthState state) { growth_state_ = state; }
+  bool is_growth_blocked() const { return growth_state_ == GrowthState::kBlocked; }
+  bool is_growth_unknown() const { return growth_state_ == GrowthState::kUnknown; }
   // How many free segments a thin store keeps reserved in its file system, even while it is idle.
   uint64_t get_reservation_target() const;
   // The remaining reserved segments are left to appends in flight, to cleaning and to log records
   // without data.
   bool is_file_system_full() const {
-    return is_growth_blocked_ && free_.count_reserved() < get_reservation_target();
+    return is_growth_blocked() && free_.count_reserved() < get_reservation_target();
   }
   uint64_t get_append_window_blocks() const;  // See StoreUsage.
   bool has_space_for_cleaning() const {
@@ -144,7 +151,7 @@ class SegmentTable {
   uint64_t round_segment_count_ = 0;  // Those cleaned since the last checkpoint began.
   uint64_t cleaning_reserve_count_ =
       0;  // Grows to the geometry's. Cleaned segments count toward it.
-  bool is_growth_blocked_ = false;
+  GrowthState growth_state_ = geometry_.is_thin ? GrowthState::kUnknown : GrowthState::kUnblocked;
   uint64_t live_blocks_ = 0;
   uint64_t merging_blocks_ = 0;
   uint64_t unmerged_blocks_ = 0;
