@@ -104,7 +104,9 @@ class Export {
   virtual size_t get_connection_count() const = 0;
   // Tells the clients that can be told that the device has grown.
   virtual void handle_resize() {}
-  // Call it before control returns to the event loop, which starts to serve the export.
+  // Replaces the `volume_name` of Exporter::create_export() for new connections.
+  virtual void set_name(const std::string& /*volume_name*/) {}
+  // The first call must precede the return to the event loop, which starts to serve the export.
   virtual void set_serial(const std::string& /*serial*/) {}
   // Closes the export to all guests but the libvirt domain that reserves it. Idempotent.
   virtual void restrict_to_domain() {}
@@ -132,6 +134,8 @@ class Exporter {
   virtual std::map<AttachmentId, SuspendedAttachment> list_suspended_attachments() const {
     return {};
   }
+  // Replaces SuspendedAttachment::state, if the attachment is suspended.
+  virtual void set_suspended_state(AttachmentId /*id*/, const std::string& /*state*/) {}
   virtual void close_suspended_connections(VolumeId /*volume_id*/) {}
 };
 

@@ -14,12 +14,6 @@ namespace {
 
 constexpr Duration kSweepInterval = 5s;
 
-proto::AttachmentRestartState parse_restart_state(const SuspendedAttachment& suspended) {
-  proto::AttachmentRestartState state;
-  if (!state.ParseFromString(suspended.state)) state.Clear();
-  return state;
-}
-
 // The waiter of a prepared attachment also runs when a command expires.
 void report_preparation_end(Attachment& attachment, SwitchoverListener& listener) {
   attachment.await_serving([&](const absl::Status& status) {
@@ -37,6 +31,12 @@ void report_preparation(Attachment& attachment, Export& guest_export,
 }
 
 }  // namespace
+
+proto::AttachmentRestartState parse_restart_state(const SuspendedAttachment& suspended) {
+  proto::AttachmentRestartState state;
+  if (!state.ParseFromString(suspended.state)) state.Clear();
+  return state;
+}
 
 AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback<void()> on_loaded)
     : host_(host),
@@ -98,7 +98,8 @@ void AttachmentTable::load_volume(VolumeId id, ResultCallback<metadata::Versione
 }
 
 // If no volume was deleted since the last recovery, that has omitted this one. Its guest then waits
-// for a recovery with the volume's hosts. The previous daemon's connections stay suspended.
+// for a recovery with the volume's hosts. The previous daemon's connections stay suspended,
+// unless their attachments had ended.
 void AttachmentTable::confirm_deletion(VolumeId id, const absl::Status& not_found,
                                        ResultCallback<metadata::VersionedVolume> done) {
   host_.key_values.execute(
@@ -111,15 +112,28 @@ void AttachmentTable::confirm_deletion(VolumeId id, const absl::Status& not_foun
         const Revision generation_revision = result->current.at(1).revision;
         const bool is_deleted = result->current.at(0).revision >= generation_revision &&
                                 !was_omitted_at(id, generation_revision);
-        if (is_deleted) open_deleted_attachments(id);
-        if (!is_deleted && (has_guest_export(id) || has_suspended_attachment(id))) {
-          if (omission_revisions_.insert_or_assign(id, generation_revision).second)
-            spdlog::warn("volume {:016x} has a guest here, but a recovery has omitted it", id);
-        } else {
+        const auto has_guest = [&] {
+          return has_guest_export(id) || has_active_suspended_attachment(id);
+        };
+        if (is_deleted || !has_guest()) {
+          open_deleted_attachments(id);
           reconcile_volume(id, not_found);
         }
+        // Also for an ended attachment, because the guest of a migration's source may resume.
+        if (!is_deleted && has_guest()) record_omission(id, generation_revision);
         done(not_found);
       }));
+}
+
+void AttachmentTable::record_omission(VolumeId id, Revision generation_revision) {
+  if (std::exchange(omission_revisions_[id], generation_revision) != generation_revision)
+    spdlog::warn("volume {:016x} has a guest here, but a recovery has omitted it", id);
+  for (const auto& [attachment_id, suspended] : exporter_.list_suspended_attachments()) {
+    if (suspended.volume_id != id) continue;
+    proto::AttachmentRestartState state = parse_restart_state(suspended);
+    state.set_omission_revision(generation_revision);
+    exporter_.set_suspended_state(attachment_id, state.SerializeAsString());
+  }
 }
 
 // Only a recovery restores a record, so later deletions in that generation are of other volumes.
@@ -138,9 +152,10 @@ bool AttachmentTable::has_guest_export(VolumeId id) const {
   });
 }
 
-bool AttachmentTable::has_suspended_attachment(VolumeId id) const {
-  return std::ranges::any_of(exporter_.list_suspended_attachments(),
-                             [id](const auto& entry) { return entry.second.volume_id == id; });
+bool AttachmentTable::has_active_suspended_attachment(VolumeId id) const {
+  return std::ranges::any_of(exporter_.list_suspended_attachments(), [id](const auto& entry) {
+    return entry.second.volume_id == id && parse_restart_state(entry.second).is_active();
+  });
 }
 
 void AttachmentTable::reconcile_volume(VolumeId id,
@@ -181,12 +196,18 @@ void AttachmentTable::open_deleted_attachments(VolumeId volume_id) {
     record.set_id(volume_id.value());
     record.set_name(fmt::format("{:016x}", volume_id));
     record.set_size_bytes(suspended.size_bytes);
-    return open_attachments(record);
+    open_attachments(record);
+    if (entries_.contains(id)) entries_.at(id).has_placeholder_name = true;
   }
 }
 
 void AttachmentTable::apply_settings(Entry& entry, const metadata::VersionedVolume& volume) {
   if (!entry.guest_export || volume.revision <= entry.settings_revision) return;
+  if (std::exchange(entry.has_placeholder_name, false)) {
+    entry.guest_export->set_name(volume.record.name());
+    entry.guest_export->set_serial(metadata::get_serial(volume.record));
+    entry.attachment->set_volume_name(volume.record.name());
+  }
   // The members learn of a resize from the owner, whose swap may still await etcd's reply.
   const Owner* owner = entry.attachment->get_owner();
   if (owner != nullptr && owner->is_serving() &&
@@ -293,7 +314,7 @@ void AttachmentTable::fill_report(proto::HostReport& report) const {
   }
   // A suspended guest blocks this host's maintenance too.
   for (const auto& [id, revision] : omission_revisions_) {
-    if (!has_guest_export(id) && has_suspended_attachment(id))
+    if (!has_guest_export(id) && has_active_suspended_attachment(id))
       report.add_owned_volumes()->set_volume_id(id.value());
   }
 }

@@ -11,6 +11,9 @@
 
 namespace remora {
 
+// Returns an empty message if `suspended.state` is malformed.
+proto::AttachmentRestartState parse_restart_state(const SuspendedAttachment& suspended);
+
 // One thread's attachments and their sockets, kept in agreement with the volume records: one that a
 // record names exists, also after a restart, and one that no record names ends.
 class AttachmentTable {
@@ -64,7 +67,8 @@ class AttachmentTable {
     std::unique_ptr<MeteredDevice> meter;
     std::unique_ptr<Export> guest_export;
     Revision settings_revision = 0;
-    bool was_unused = false;  // At the previous sweep.
+    bool has_placeholder_name = false;  // And serial: it was opened without a record.
+    bool was_unused = false;            // At the previous sweep.
   };
 
   // Returns the entries of guests' attachments that have an owner, by volume name.
@@ -74,9 +78,10 @@ class AttachmentTable {
   void start_refresh(VolumeId id);
   void confirm_deletion(VolumeId id, const absl::Status& not_found,
                         ResultCallback<metadata::VersionedVolume> done);
+  void record_omission(VolumeId id, Revision generation_revision);
   bool was_omitted_at(VolumeId id, Revision generation_revision) const;
   bool has_guest_export(VolumeId id) const;
-  bool has_suspended_attachment(VolumeId id) const;
+  bool has_active_suspended_attachment(VolumeId id) const;
   void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);
   // Opens those that `record` names, and those with connections from the previous daemon.
   void open_attachments(const proto::VolumeRecord& record);

@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "metadata/keys.h"
+#include "node/attachment_table.h"
 #include "replication/protocol/replica_report.h"
 #include "replication/protocol/stored_record.h"
 #include "replication/protocol/volume_markers.h"
@@ -156,7 +157,7 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request, Wor
   }
   // These guests continue once a record names them, so `host fence` must not overlook them.
   for (const auto& [id, suspended] : exporter_.list_suspended_attachments()) {
-    if (suspended.volume_id != VolumeId())
+    if (suspended.volume_id != VolumeId() && parse_restart_state(suspended).is_active())
       inventory->add_owned_volume_ids(suspended.volume_id.value());
   }
   // An entry with id 0 for each directory whose store did not open marks the host as unsurveyed.

@@ -10,10 +10,25 @@ from tests.integration.test_partial_recovery import (create_guest_of_omitted_vol
                                                      recover_metadata, replace_etcd)
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import BLOCK_BYTES, Guest, is_command_complete
+from tests.support.known_bugs import expect_bug
+from tests.support.vhost_user import VhostUserClient
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 MEMBER_HOSTS = ["host1", "host2", "host3", "host4"]
+OMISSION_MESSAGE = "a recovery has omitted it"
+
+
+def start_first_reload(cluster):
+    """Does not wait until host0 is ready, which needs a recovery."""
+    os.kill(cluster.get_processes()["host0"]["pid"], signal.SIGHUP)
+    wait_until(lambda: cluster.read_log("host0").count("starting remora") == 2)
+
+
+def assert_request_fails_with_eperm(handle, cookie):
+    with pytest.raises(nbd.Error) as failure:
+        wait_until(lambda: is_command_complete(handle, cookie), description="the write")
+    assert failure.value.errno == "EPERM"
 
 
 def assert_fence_and_maintenance_fail(cluster):
@@ -29,7 +44,7 @@ def assert_fence_and_maintenance_fail(cluster):
 def test_reload_keeps_the_guest_of_an_omitted_volume(cluster, deletes_other_volume):
     guest = create_guest_of_omitted_volume(cluster, "host0")
     if deletes_other_volume:
-        wait_until(lambda: "a recovery has omitted it" in cluster.read_log("host0"))
+        wait_until(lambda: OMISSION_MESSAGE in cluster.read_log("host0"))
         Volume(cluster, "other", MIB).run("delete")
     cluster.reload("host0")
     cookie = guest.start_write(0, BLOCK_BYTES)
@@ -53,8 +68,7 @@ def test_guest_that_was_suspended_before_the_partial_recovery_blocks_a_fence(clu
     guest = Guest(Volume(cluster, "db", MIB, "host1"))
     guest.fill()
     replace_etcd(cluster)
-    os.kill(cluster.get_processes()["host0"]["pid"], signal.SIGHUP)
-    wait_until(lambda: cluster.read_log("host0").count("starting remora") == 2)
+    start_first_reload(cluster)
     assert recover_metadata(cluster, MEMBER_HOSTS)["volume_count"] == 0
     assert_fence_and_maintenance_fail(cluster)
     recover_metadata(cluster)
@@ -70,7 +84,79 @@ def test_suspended_guest_fails_if_its_volume_was_taken_over(cluster):
     recover_metadata(cluster, ["host0"])
     guest.connect(guest.volume.run("attach", "--host host1 --force")["nbd_uri"])
     cluster.run("dev resume host0")
-    with pytest.raises(nbd.Error) as failure:
-        wait_until(lambda: is_command_complete(old_handle, cookie), description="the write")
-    assert failure.value.errno == "EPERM"
+    assert_request_fails_with_eperm(old_handle, cookie)
     guest.check_content()
+
+
+@pytest.mark.parametrize("reloads_before_recovery", [False, True])
+def test_connection_of_a_deleted_volume_is_not_suspended(cluster, reloads_before_recovery):
+    guest = Guest(Volume(cluster, "db", MIB))
+    guest.write()
+    guest.volume.run("detach")
+    guest.volume.run("delete")
+    assert_request_fails_with_eperm(guest.handle, guest.start_write(0, BLOCK_BYTES))
+    replace_etcd(cluster)
+    if reloads_before_recovery:
+        start_first_reload(cluster)
+    recover_metadata(cluster, MEMBER_HOSTS)
+    if not reloads_before_recovery:
+        cluster.reload("host0")
+    assert_request_fails_with_eperm(guest.handle, guest.start_write(0, BLOCK_BYTES))
+    cluster.run("host maintenance host0")
+    cluster.run("host fence host0 --force")
+
+
+def create_suspended_guest(cluster):
+    """The volume's members are on MEMBER_HOSTS. `cluster` has 7 hosts."""
+    for host in ("host5", "host6"):
+        cluster.run(f"host drain {host}")
+    guest = create_guest_of_omitted_volume(cluster, "host0")
+    cluster.reload("host0")
+    return guest
+
+
+@pytest.mark.cluster(nodes=7)
+def test_reload_passes_on_the_omission_by_a_repeated_recovery(cluster):
+    guest = create_suspended_guest(cluster)
+    cookie = guest.start_write(0, BLOCK_BYTES)
+    omission_count = cluster.read_log("host0").count(OMISSION_MESSAGE)
+    recover_metadata(cluster, MEMBER_HOSTS)
+    wait_until(lambda: cluster.read_log("host0").count(OMISSION_MESSAGE) > omission_count)
+    Volume(cluster, "other", MIB).run("delete")
+    cluster.reload("host0")
+    recover_metadata(cluster)
+    wait_until(lambda: is_command_complete(guest.handle, cookie), description="the write")
+    guest.check_content()
+
+
+def delete_other_volume_before_the_omission_is_recorded(cluster):
+    cluster.run("dev pause host0")
+    recover_metadata(cluster, ["host0", *MEMBER_HOSTS])
+    wait_until(lambda: sum(host["is_up"] for host in cluster.run("host list")["hosts"]) == 6)
+    Volume(cluster, "other", MIB, "host5").run("delete")
+    cluster.run("dev resume host0")
+    cluster.reload("host0")  # The new daemon reads the record before it is ready.
+
+
+@pytest.mark.cluster(nodes=7)
+def test_restored_record_replaces_the_placeholder_name_and_serial(cluster):
+    guest = create_suspended_guest(cluster)
+    delete_other_volume_before_the_omission_is_recorded(cluster)
+    recover_metadata(cluster)
+    addresses = guest.volume.run("attach", "--host host0")
+    client = VhostUserClient(addresses["vhost_user_socket"])
+    client.start_ring()
+    assert client.read_serial() == guest.volume.get_status()["serial"]
+    assert addresses["nbd_uri"] == guest.uri
+    guest.connect(guest.uri)
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=7)
+def test_request_waits_if_a_deletion_precedes_the_detection_of_the_omission(cluster):
+    guest = create_suspended_guest(cluster)
+    cookie = guest.start_write(0, BLOCK_BYTES)
+    delete_other_volume_before_the_omission_is_recorded(cluster)
+    recover_metadata(cluster)
+    with expect_bug("G79", nbd.Error):
+        wait_until(lambda: is_command_complete(guest.handle, cookie), description="the write")

@@ -53,6 +53,7 @@ class SocketExport final : public Export,
   void handle_resize() override { vhost_server_.announce_size(); }
   void handle_preparation(const std::string& domain_uuid) override;
   void handle_preparation_end() override;
+  void set_name(const std::string& volume_name) override { context_.name = volume_name; }
   void set_serial(const std::string& serial) override { context_.serial = serial; }
   void restrict_to_domain() override;
   void set_attachment_reader(Callback<SuspendedAttachment()> reader) override {

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <string>
 #include <string_view>
 
 #include "frontend/nbd/protocol.h"
@@ -24,7 +25,6 @@ class Handshake {
   enum class Progress : uint8_t { kNeedsInput, kContinues, kFinished, kAborted };
 
   // Sends the greeting, unless it continues a suspended handshake with `features`. `stream` and
-  // `export_name` must be valid in every call.
   Handshake(Stream& stream, std::string_view export_name, uint64_t size_bytes,
             const std::optional<Features>& features = {});
 
@@ -54,7 +54,7 @@ class Handshake {
   void send_error(OptionReply type, std::string_view message);
 
   Stream& stream_;
-  std::string_view export_name_;
+  std::string export_name_;
   uint64_t size_bytes_;
   Option option_ = Option::kAbort;  // The option being answered.
   Features features_;

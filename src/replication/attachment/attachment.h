@@ -57,6 +57,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   // Acts on what the record says about this attachment. Ignores records older than it has seen.
   void reconcile(const metadata::VersionedVolume& volume);
   void handle_volume_deletion();
+  void set_volume_name(const std::string& volume_name) { volume_name_ = volume_name; }
   // `size_bytes` is that of a record, and not below the current size.
   void set_size_bytes(uint64_t size_bytes) { size_bytes_ = size_bytes; }
 
@@ -120,7 +121,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   HostContext& host_;
   const proto::Attachment identity_;
   const VolumeId volume_id_;
-  const std::string volume_name_;
+  std::string volume_name_;
   uint64_t size_bytes_;
   Callback<void()> request_record_;
   HandoverListener on_handover_;
