@@ -137,7 +137,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [L61-image-marked-corrupt](L61-image-marked-corrupt.md), [L62-export-opened-for-writing](L62-export-opened-for-writing.md),
   [L63-restart-between-heartbeats](L63-restart-between-heartbeats.md), [L64-volume-mirrored-onto-itself](L64-volume-mirrored-onto-itself.md),
   [L65-repeated-write-behind-the-budget](L65-repeated-write-behind-the-budget.md), [L66-omitted-volume-deletes-itself](L66-omitted-volume-deletes-itself.md),
-  [L67-superseded-tombstones](L67-superseded-tombstones.md), [L68-replayed-tombstones](L68-replayed-tombstones.md).
+  [L67-superseded-tombstones](L67-superseded-tombstones.md), [L68-replayed-tombstones](L68-replayed-tombstones.md),
+  [L69-saved-state-on-a-recreated-volume](L69-saved-state-on-a-recreated-volume.md), [L70-hidepid-hides-qemu](L70-hidepid-hides-qemu.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -179,7 +180,11 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W82-W83-confirmed-deletion-undone](W82-W83-confirmed-deletion-undone.md), [W84-resize-beside-a-deletion](W84-resize-beside-a-deletion.md),
   [W85-false-lost-writes-after-an-upgrade](W85-false-lost-writes-after-an-upgrade.md),
   [W86-deleted-volume-returns-unproven](W86-deleted-volume-returns-unproven.md), [W87-outdated-list-after-a-recovery](W87-outdated-list-after-a-recovery.md),
-  [W90-G77-G78-simulator-finds](W90-G77-G78-simulator-finds.md), [W91-fence-of-a-source-ends-its-destination](W91-fence-of-a-source-ends-its-destination.md).
+  [W90-G77-G78-simulator-finds](W90-G77-G78-simulator-finds.md), [W91-fence-of-a-source-ends-its-destination](W91-fence-of-a-source-ends-its-destination.md),
+  [W92-unfinished-recovery-counted-as-a-deletion](W92-unfinished-recovery-counted-as-a-deletion.md),
+  [W93-fence-counts-the-sources-writes](W93-fence-counts-the-sources-writes.md), [W94-G80-restarted-destination](W94-G80-restarted-destination.md),
+  [W95-failed-second-migration](W95-failed-second-migration.md), [W96-delayed-claim](W96-delayed-claim.md),
+  [W97-salvage-of-an-unfinished-restore](W97-salvage-of-an-unfinished-restore.md), [W98-start-during-a-takeover](W98-start-during-a-takeover.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -222,7 +227,9 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G68-interrupted-write-out](G68-interrupted-write-out.md), [G69-swap-while-etcd-refuses-writes](G69-swap-while-etcd-refuses-writes.md),
   [G71-join-with-earlier-credentials](G71-join-with-earlier-credentials.md), [G74-inherited-signal-state](G74-inherited-signal-state.md),
   [G75-copy-rate-without-unit](G75-copy-rate-without-unit.md), [G76-started-hook-without-a-socket](G76-started-hook-without-a-socket.md),
-  [G79-reload-with-an-omitted-volume](G79-reload-with-an-omitted-volume.md).
+  [G79-reload-with-an-omitted-volume](G79-reload-with-an-omitted-volume.md), [G81-hole-punch-without-space](G81-hole-punch-without-space.md),
+  [G82-domain-name-with-xml-character](G82-domain-name-with-xml-character.md), [G83-refused-start-cancels-a-release](G83-refused-start-cancels-a-release.md),
+  [G84-rolled-back-store-is-kept](G84-rolled-back-store-is-kept.md), [G85-full-thin-store-stops-cleaning](G85-full-thin-store-stops-cleaning.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
