@@ -17,11 +17,12 @@ libvirt's status file has the migration's flags at `started`, and libvirt saves 
 libvirt ignores some failures to save that file, so after 2 s `virsh domstate` confirms the phase. If every save fails, libvirt itself
 fails the migration.
 
-**Corrections,** found by an independent model tester of the fix.
+**Corrections,** found by independent model testers of the fix.
 
 - A correct migration hung if a volume held a qcow2 image with a checkpoint, whose header QEMU writes before it starts the CPUs. A write that
   first appears after the phase `prepare` now proceeds if the domain is still migrating 2 s later. Such a guest pauses for those 2 s.
 - A daemon that was reloaded after the switchover executed the delayed write. Every export now checks the FIFO at its first mutation.
+- A daemon that stalled until QEMU had exited switched over for the mirror's write. A prepared destination now drops a first write whose connection is closed.
 
 **Cost.** After a correct storage migration, the guest's first write waits until libvirt has saved the state `running`: at most 2.8 ms in
 16 migrations on a loaded machine. Any other attachment costs one `access` call at its first write.

@@ -11,3 +11,7 @@
   field that a placement service of 0.4.0 lacks.
 - **Tests:** `test_libvirt_hook_takeover.py`.
 - **Cost:** a start or release waits for the takeover. A refused start also aborts an administrator's unused preparation for that host.
+
+**Correction,** found by an independent model tester of the fix. A placement service of 0.4.0 lists no attachment id, so the refused start's
+release aborted a preparation that another client was using. A release without a link now leaves every attachment in use
+(`test_refused_start_keeps_a_preparation_that_a_client_uses`).

@@ -4,8 +4,9 @@ import pytest
 
 from tests.integration.test_libvirt_hook import BLOCK, Domain, get_hosts
 from tests.integration.test_upgrade import COMPATIBLE_PROGRAM
-from tests.support.cluster import MIB
+from tests.support.cluster import MIB, CommandError
 from tests.support.deployment import create_deployment, start_cluster
+from tests.support.guest import connect_nbd
 from tests.support.volume import Volume
 
 
@@ -63,3 +64,13 @@ def test_hook_releases_volumes_under_the_previous_placement_service(compatible_d
         destination.handles["data"].pwrite(BLOCK, 0)
     destination.stop()
     assert get_hosts(volumes) == {("host0" if outcome == "failure" else None, None)}
+
+
+def test_refused_start_keeps_a_preparation_that_a_client_uses(compatible_deployment):
+    """W98"""
+    volume = Volume(compatible_deployment.administrator, "data", MIB)
+    volume.attach("host0")
+    handle = connect_nbd(volume.prepare_migration("host1"))
+    with pytest.raises(CommandError, match="attached to host"):
+        Domain(compatible_deployment, "host1", ["data"]).start()
+    handle.pwrite(BLOCK, 0)

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import threading
+import uuid
 from contextlib import suppress
 
 import pytest
@@ -12,6 +13,7 @@ from tests.integration.test_libvirt_hook import BLOCK, Domain, get_hosts
 from tests.integration.test_libvirt_hook_faults import lock_pid_file, restart_placement
 from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
+from tests.support.known_bugs import expect_bug
 
 deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
 
@@ -75,8 +77,9 @@ def test_failed_start_continues_the_pending_release(deployment, volumes, process
     assert get_hosts(volumes) == {(None, None)}
 
 
-def test_refused_start_continues_the_pending_release(deployment, volumes):
-    """G83"""
+@pytest.mark.parametrize("start_domain", [Domain.start, Domain.receive_migration])
+def test_refused_start_continues_the_pending_release(deployment, volumes, start_domain):
+    """G83, G86"""
     source = Domain(deployment, "host0").start()
     destination = Domain(deployment, "host1").receive_migration()
     deployment.kill("placement0")
@@ -89,9 +92,27 @@ def test_refused_start_continues_the_pending_release(deployment, volumes):
     restart_placement(deployment)
     assert get_hosts(volumes) == {("host0", "host1")}
     with pytest.raises(CommandError, match="attached to host"):
-        destination.start()
+        start_domain(destination)
     assert get_hosts(volumes) == {("host0", None)}
     source.write_all()
+
+
+def test_start_of_another_domain_does_not_split_a_pending_release(deployment, volumes):
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    destination.handles["data"].pwrite(BLOCK, 0)
+    deployment.kill("placement0")
+    with pytest.raises(CommandError, match="placement"):
+        destination.stop()
+    other_domain = Domain(deployment, "host1", ["data"], uuid.uuid4())
+    with pytest.raises(CommandError, match="placement"):
+        other_domain.run_hook("prepare", "--start-timeout", "1")
+    restart_placement(deployment)
+    other_domain.run_hook("release")
+    destination.wait_for_release()
+    with expect_bug("W99"):
+        assert get_hosts(volumes) == {(None, None)}
+    source.disconnect()
 
 
 def test_refused_migration_keeps_the_attachments_on_its_destination(deployment, volumes):

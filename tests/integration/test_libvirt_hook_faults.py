@@ -1,6 +1,7 @@
 """The libvirt hook with fenced domains, and with migrations that a fault leaves unfinished."""
 
 import fcntl
+import socket
 import subprocess
 from contextlib import contextmanager, nullcontext
 
@@ -226,3 +227,18 @@ def test_unidentified_qemu_is_not_taken_for_a_plain_start(deployment, volumes, h
         qemu.stdout.readline()
         with pytest.raises(CommandError, match=expected_error):
             domain.run_hook("started", "--pid-directory", deployment.directory)
+
+
+def test_stalled_destination_drops_the_first_write_of_an_exited_client(deployment, volumes):
+    """L64"""
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    deployment.pause("host1")
+    handle = destination.handles.pop("data")
+    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(BLOCK)), 0)
+    with socket.fromfd(handle.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as connection:
+        connection.shutdown(socket.SHUT_RDWR)
+    deployment.resume("host1")
+    destination.handles["log"].pread(len(BLOCK), 0)
+    assert get_hosts(volumes) == {("host0", "host1")}
+    source.write_all()

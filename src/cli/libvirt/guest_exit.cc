@@ -150,8 +150,9 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
   const Entry& local = is_prepared_here ? attachments.destination() : attachments.owner();
   if (local.host() != host_) return detach_from_unusable_host(client, volume);
   // A failed start has no link, but may have made an attachment, or cancelled a pending release.
-  if (state.attachment_id == 0 && local.is_for_domain() && !has_vm(local)) {
-    state.attachment_id = local.attachment_id();
+  if (state.attachment_id == 0) {
+    if (has_vm(local)) return absl::OkStatus();
+    if (local.is_for_domain()) state.attachment_id = local.attachment_id();
   }
   if (!is_attachment(local, host_, state.attachment_id)) return absl::OkStatus();
   if (attempt == Attempt::kDelayed && may_have_vm(local)) {

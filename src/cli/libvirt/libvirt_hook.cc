@@ -162,12 +162,13 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
                                                                     links, has_incoming_mark));
   links.remove_incoming_mark();
   if (mark != kAbsent) REMORA_RETURN_IF_ERROR(links.mark_incoming(mark));
+  // A migration must not reuse the attachment of a failed one, which may have switched over.
+  for (const std::string& volume : mark == kWithSource ? unreleased_volumes : domain.volumes) {
+    REMORA_RETURN_IF_ERROR(earlier_exit.check_host_is_not_destination(volume));
+  }
   if (mark == kWithSource)
     return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration,
                         unreleased_volumes, start_time);
-  for (const std::string& volume : domain.volumes) {
-    REMORA_RETURN_IF_ERROR(earlier_exit.check_host_is_not_destination(volume));
-  }
   const Deadline deadline = start_time + start_timeout;
   REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume,
                                       unreleased_volumes, deadline));

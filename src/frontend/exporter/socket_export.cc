@@ -181,9 +181,11 @@ void SocketExport::schedule_update() {
 }
 
 // The FIFO's reader also exits after the client's exit, and the mutation must then be dropped.
+// That exit may precede the first call.
 bool SocketExport::must_delay_first_mutation() {
   is_mutation_delayed_ = notify_fifo_reader(nbd_listener_->get_address() + kGuestStartFifoSuffix) ||
-                         (is_mutation_delayed_ && has_unhandled_close(/*min_socket_count=*/1));
+                         ((is_mutation_delayed_ || context_.is_awaiting_switchover) &&
+                          has_unhandled_close(/*min_socket_count=*/1));
   return is_mutation_delayed_;
 }
 
