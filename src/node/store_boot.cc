@@ -29,17 +29,6 @@ absl::Status check_mount_is_present(const std::string& expected, const std::stri
   return absl::OkStatus();
 }
 
-// A recovery raises the promise of each replica that it sees, and a boot that of each listed one.
-uint64_t get_min_generation(const StoreSummary& store) {
-  uint64_t generation = UINT64_MAX;
-  for (const StoreSummary::ReplicaEntry& replica : store.replicas) {
-    generation = std::min(
-        generation, std::max(metadata::get_generation(replica.promised_epoch),
-                             metadata::get_generation(decode_label(replica.label).revision())));
-  }
-  return generation;
-}
-
 }  // namespace
 
 using enum DataDirectory::OpenMode;
@@ -212,7 +201,6 @@ void StoreBoot::start_opening(DataDirectory::OpenMode mode) {
     if (mode == kRecover && absl::IsDataLoss(status)) return report_damage(status);
     if (!status.ok()) return fail_boot(status);
     opened_watermark_ = directory_.get_summary().watermark;
-    opened_generation_ = get_min_generation(directory_.get_summary());
     check_copies(mode);
   }));
 }
@@ -318,8 +306,13 @@ void StoreBoot::require_recovery(StatusCallback done) {
       std::move(done));
 }
 
+// A recovery raises the promise of each replica that it sees, and a boot that of each listed one.
 bool StoreBoot::has_missed_recovery() const {
-  return get_min_generation(store_->get_summary()) < context_.key_values.get_generation();
+  return std::ranges::any_of(store_->get_summary().replicas, [this](const auto& replica) {
+    const uint64_t generation = context_.key_values.get_generation();
+    return metadata::get_generation(replica.promised_epoch) < generation &&
+           metadata::get_generation(decode_label(replica.label).revision()) < generation;
+  });
 }
 
 // A format takes a volume that etcd lacks for deleted. That holds only for a store of this cluster
@@ -344,13 +337,6 @@ absl::Status StoreBoot::check_volumes_are_listed() const {
     // A recovery may have seen a later state of a rolled-back store.
     is_listed = !has_missed_recovery() ||
                 (recorded != nullptr && recorded->listed_generation() == generation);
-  } else if (!is_listed && label.rolled_back_store_id == id && !has_missed_recovery()) {
-    // Its label lacks the generation's id, so a promise from before this boot may be from another
-    // recovery with the same number.
-    if (opened_generation_ >= generation) {
-      return make_error("`remora metadata recover` has not seen it since the daemon started");
-    }
-    is_listed = true;
   }
   if (!is_listed) return make_error("the last `remora metadata recover` has not seen it");
   if (!is_own) return make_error("nothing shows that it belongs to this cluster");

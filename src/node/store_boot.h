@@ -129,7 +129,6 @@ class StoreBoot {
   StoreHandle* store_ = nullptr;
   bool is_opening_ = true;           // The directory may hold a store whose id is not known yet.
   StoreWatermark opened_watermark_;  // Until the store is refused or discarded.
-  uint64_t opened_generation_ = 0;   // The lowest of any replica when the store was opened.
   bool has_counted_boot_ = false;
   std::optional<Outdated> outdated_cause_;
   bool has_cluster_id_ = false;      // etcd has the label's.

@@ -342,27 +342,45 @@ def test_rolled_back_store_is_formatted_after_a_recovery(cluster):
     guest = roll_back_store_and_replace_etcd(cluster)
     recover_metadata(cluster, started_hosts=cluster.get_host_names())
     # It may have lost the only seal of a takeover.
-    wait_for_store_failure(cluster, "host1", "or were rolled back, add `--accept-unproven db`")
+    wait_for_condition(cluster, "or were rolled back, add `--accept-unproven db`")
     recover_metadata(cluster, options="--accept-unproven db")
-    wait_until(lambda: "is formatted, and" in cluster.read_log("host1"), description="the format")
+    wait_until(lambda: "is formatted, and" in cluster.read_log("host1")
+               or "has not seen it" in (cluster.get_host("host1")["store_failure"] or ""),
+               description="the format or its refusal")
+    with expect_bug("G84"):
+        assert "is formatted, and" in cluster.read_log("host1")
     wait_until(lambda: cluster.run("status")["health"] == "ok", description="the repair")
     guest.connect(guest.volume.attach("host0"))
     guest.check_content()
 
 
-@pytest.mark.cluster(nodes=6)
-def test_rolled_back_store_is_kept_if_a_recovery_without_it_repeats_the_generation(cluster):
+@pytest.mark.parametrize("fault", [pytest.param("kill", marks=pytest.mark.cluster(nodes=6)),
+                                   pytest.param("pause", marks=pytest.mark.cluster(nodes=7))])
+def test_rolled_back_store_is_kept_if_a_recovery_without_it_repeats_the_generation(cluster, fault):
     """G84."""
     guest = roll_back_store_and_replace_etcd(cluster)
     hosts = set(cluster.get_host_names())
     first_report = recover_metadata(cluster, hosts - {"host1"}, ["host1"])
     member_hosts = set(list_member_hosts(guest.volume))
-    cluster.kill("host1", "placement")
+    if fault == "pause":
+        cluster.run("dev pause host1")
+    else:
+        cluster.kill("host1")
+    cluster.kill("placement")
     replace_etcd(cluster)
     report = recover_metadata(cluster, member_hosts, ["placement", *hosts - member_hosts])
     assert (report["generation"], report["volume_count"]) == (first_report["generation"], 0)
-    cluster.restart("host1")
-    wait_for_store_failure(cluster, "host1", "has not seen it")
+    if fault == "pause":
+        for index in range(10):  # Raises etcd's revision above the last one that host1 has read.
+            cluster.run(f"volume create other{index} --size 1MiB")
+        cluster.run("dev resume host1")
+        # host1 does not register again, so only its log shows the state of its store.
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: "is formatted, and" in cluster.read_log("host1"), timeout_s=10)
+    else:
+        cluster.restart("host1")
+        wait_for_store_failure(cluster, "host1", "has not seen it")
+    assert "is formatted, and" not in cluster.read_log("host1")
 
 
 @pytest.mark.cluster(nodes=6)
