@@ -61,6 +61,10 @@ void StoreBoot::format_store(Revision watermark_revision) {
     DirectoryLabel label = get_label();
     label.watermark_revision = watermark_revision;
     label.generation_id = context_.key_values.get_generation_id();
+    // After a recovery, no watermark lists the store, so lost_store_digest does not show its loss.
+    label.replacement_revision =
+        std::max({label.replacement_revision, watermark_revision,
+                  metadata::tag_revision(context_.key_values.get_generation(), 1)});
     // After a failure, formatting may free the space for the next attempt.
     directory_.write_label(
         label, lifetime_.guard([this](const absl::Status&) { start_opening(kFormat); }));

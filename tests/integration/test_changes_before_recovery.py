@@ -1,11 +1,13 @@
 """Changes that a recovery of the metadata must learn from the hosts."""
 
+import shutil
+
 import pytest
 
 from tests.integration.test_partial_recovery import (list_member_hosts, recover_metadata,
                                                      replace_etcd,
                                                      stop_two_members_and_wipe_another_host)
-from tests.integration.test_store_identity import read_label
+from tests.integration.test_store_identity import copy_store, read_label
 from tests.support.cluster import MIB, CommandError
 from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import create_filled_guest
@@ -191,3 +193,46 @@ def test_store_replaced_between_two_recoveries_proves_nothing(cluster, tmp_path)
     start_with_new_store(cluster, wiped_host)
     report = recover_metadata(cluster, lost_hosts, options=options)
     assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
+
+
+@pytest.mark.cluster(nodes=5)
+def test_store_formatted_between_two_recoveries_proves_nothing(cluster, tmp_path):
+    """L71: the backup lists the absent hosts, but not `host` with its former store."""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    guest.volume.run("detach")
+    hosts = set(cluster.get_host_names())
+    lost_hosts = list_member_hosts(guest.volume, "full")[:2]
+    (host,) = hosts - set(list_member_hosts(guest.volume))
+    # This replica prevents an automatic format while the other hosts are down.
+    other_volume = Volume(cluster, "other", MIB, host)
+    other_volume.attach(host)
+    other_volume.wait_until_converged()
+    data_directory = cluster.get_data_directory(host)
+    cluster.kill(host)
+    copy_store(data_directory, cluster.directory / "copy")
+    cluster.restart(host)
+    cluster.kill(*hosts)
+    shutil.rmtree(data_directory)
+    (cluster.directory / "copy").rename(data_directory)
+    cluster.restart(host)
+    store_id = wait_until(lambda: int(read_label(data_directory)[5], 16),
+                          description="rolled_back_store_id in the label")
+    cluster.kill(host)
+    run_dev_etcdctl(cluster, "administrator", f"del /remora/v1/hosts/{host}").check_returncode()
+    cluster.run(f"metadata backup {tmp_path}/backup")
+    replace_etcd(cluster)
+
+    def list_unproven_volumes(absent_hosts, started_hosts=()):
+        report = recover_metadata(cluster, absent_hosts, started_hosts,
+                                  f"--backup {tmp_path}/backup")
+        return [entry["name"] for entry in report["unproven_volumes"]]
+
+    assert "db" in list_unproven_volumes(lost_hosts, hosts - set(lost_hosts))
+    cluster.run(f"host discard-store {host} {data_directory} --force")
+    wait_until(lambda: int(read_label(data_directory)[3], 16) != store_id,
+               description="the new store_id in the label")
+    assert "db" in list_unproven_volumes(lost_hosts)
+    assert "db" not in list_unproven_volumes([], lost_hosts)
+    guest.connect(guest.volume.attach("host0"))
+    guest.check_content()
