@@ -245,14 +245,22 @@ std::string GenerationGuard::describe_loss(const Request& request,
   return fmt::format("etcd lacks revision={} of {}", request.min_key_revision, request.source);
 }
 
-// If this fails, the next request that notices the loss repeats it.
 void GenerationGuard::freeze_generation(Versioned<proto::Generation>& generation,
                                         const std::string& cause) {
   generation.record.set_cause(fmt::format("{} found that {}", daemon_name_, cause));
   generation.record.set_is_frozen(true);
-  store_.execute({.conditions = {{kGenerationKey, generation.revision}},
-                  .puts = {{kGenerationKey, encode_value(generation.record)}}},
-                 [](const absl::StatusOr<TransactionResult>& /*result*/) {});
+  write_freeze(generation);
+}
+
+// Later requests may not notice the loss, because other writers advance etcd's revision.
+void GenerationGuard::write_freeze(const Versioned<proto::Generation>& generation) {
+  store_.execute(
+      {.conditions = {{kGenerationKey, generation.revision}},
+       .puts = {{kGenerationKey, encode_value(generation.record)}}},
+      lifetime_.guard([this, generation](const absl::StatusOr<TransactionResult>& result) {
+        if (result.ok()) return;
+        freeze_timer_.start(kPollInterval, [this, generation] { write_freeze(generation); });
+      }));
 }
 
 void GenerationGuard::suspend_use(const std::string& cause) {

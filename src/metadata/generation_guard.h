@@ -79,6 +79,7 @@ class GenerationGuard final : public KeyValueStore {
   void handle_confirmed_loss(const std::string& cause);
   std::string describe_loss(const Request& request, const TransactionResult& result) const;
   void freeze_generation(Versioned<proto::Generation>& generation, const std::string& cause);
+  void write_freeze(const Versioned<proto::Generation>& generation);
   void suspend_use(const std::string& cause);
   void accept_generation(const Versioned<proto::Generation>& generation);
   void poll_generation();
@@ -93,6 +94,7 @@ class GenerationGuard final : public KeyValueStore {
   absl::Status status_;
   std::list<GuardedWatch*> watches_;
   Timer poll_timer_;
+  Timer freeze_timer_{loop_};
   Lifetime lifetime_;
   std::unique_ptr<Watch> generation_watch_;
 };

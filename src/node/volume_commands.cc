@@ -6,6 +6,7 @@
 #include "node/owner_probe.h"
 #include "proto/attachments.pb.h"
 #include "replication/attachment/store_choice.h"
+#include "replication/owner/record_changes.h"
 #include "replication/protocol/command_deadline.h"
 
 namespace remora {
@@ -71,8 +72,7 @@ StatusCallback rewrite_record_before(Attachment& attachment, EventLoop& loop, In
               if (loop.get_time() >= deadline)
                 return absl::DeadlineExceededError(
                     "etcd did not store the volume's record before the command's deadline");
-              record.set_swap_token(record.swap_token() + 1);
-              return absl::OkStatus();
+              return force_swap(record);
             },
             std::move(done), deadline);
       };
@@ -339,9 +339,12 @@ void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
           responder.finish(result.status());
         });
   };
-  attachment->await_serving([this, attachment, request,
+  attachment->await_serving([this, attachment, request, revision = volume.revision,
                              done = std::move(reload_record)](const absl::Status& status) mutable {
     if (!status.ok()) return done(status);
+    // etcd may have applied an earlier update after it expired.
+    if (revision > attachment->get_owner()->get_record_revision())
+      attachment->get_owner()->change_settings(force_swap, [](const absl::Status& /*status*/) {});
     attachment->get_owner()->change_settings(
         [this, request](proto::VolumeRecord& record) {
           if (host_.loop.get_time() >= get_deadline(host_, request)) return make_expired_error();

@@ -127,60 +127,64 @@ class PlacementService::Instance {
   void add_command(const rpc::Method<Request, Response>& method,
                    void (Commands::*command)(const Request&, Parameters...)) {
     Request::GetDescriptor();  // The first use of reflection is too slow for a migration's pause.
-    server_.add_handler(
-        method, [this, method, command](const Request& request, rpc::Responder responder) {
-          if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
-          // The caches may be wrong. A prepared migration's switchover does not depend on them.
-          if (method.id != rpc::kMigrateVolume.id) {
-            if (!store_.get_status().ok()) return responder.fail(store_.get_status());
-            if (store_.has_outdated_watches()) return responder.fail(make_reloading_error());
-          }
-          const PeerIdentity caller = responder.get_caller();
-          std::optional<placement::CommandEvent> event;
-          if (method.roles != rpc::kReaders && !is_repetition(request)) {
-            event.emplace(event_log_.get_recorder(), caller.name, get_command_name(method, request),
-                          request);
-          }
-          if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
-          auto reply = [this, method, generation = store_.get_generation(), caller,
-                        responder = std::move(responder),
-                        event = std::move(event)](absl::StatusOr<Response> result) mutable {
-            // The query's own read of etcd may have found a generation that the caches lack.
-            if (is_query(method) && generation != store_.get_generation()) {
-              result = make_reloading_error();
-            }
-            if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
-              if (result.ok()) placement::redact_volume(caller, *result);
-            }
-            send_result(responder, result);
-            if (event) event->record_outcome(result.status());
-          };
-          const placement::Context context = leader_->get_context();
-          const placement::CommandDeadline deadline(loop_);
-          auto run_command = [=, commands = &leader_->get_commands<Commands>()](
-                                 const Request& permitted, ResultCallback<Response> done) {
-            if constexpr (sizeof...(Parameters) == 1) {
-              (commands->*command)(permitted, std::move(done));
-            } else {
-              (commands->*command)(
-                  permitted,
-                  placement::make_command_limits(context, caller, method.id, permitted, deadline),
-                  std::move(done));
-            }
-          };
-          auto start_command = [=, done = placement::on_success(std::move(reply),
-                                                                std::move(run_command))]() mutable {
+    server_.add_handler(method, [this, method, command](const Request& request,
+                                                        rpc::Responder responder) {
+      if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
+      // The caches may be wrong. A prepared migration's switchover does not depend on them.
+      if (method.id != rpc::kMigrateVolume.id) {
+        if (!store_.get_status().ok()) return responder.fail(store_.get_status());
+        if (store_.has_outdated_watches()) return responder.fail(make_reloading_error());
+      }
+      const PeerIdentity caller = responder.get_caller();
+      std::optional<placement::CommandEvent> event;
+      if (method.roles != rpc::kReaders && !is_repetition(request)) {
+        event.emplace(event_log_.get_recorder(), caller.name, get_command_name(method, request),
+                      request);
+      }
+      if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
+      const auto shared_responder = std::make_shared<rpc::Responder>(std::move(responder));
+      auto reply = [this, method, generation = store_.get_generation(), caller, shared_responder,
+                    event = std::move(event)](absl::StatusOr<Response> result) mutable {
+        // The query's own read of etcd may have found a generation that the caches lack.
+        if (is_query(method) && generation != store_.get_generation()) {
+          result = make_reloading_error();
+        }
+        if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
+          if (result.ok()) placement::redact_volume(caller, *result);
+        }
+        send_result(*shared_responder, result);
+        if (event) event->record_outcome(result.status());
+      };
+      const placement::Context context = leader_->get_context();
+      const placement::CommandDeadline deadline(
+          loop_, [name = caller.name, weak_responder = std::weak_ptr(shared_responder)] {
+            const auto locked_responder = weak_responder.lock();
+            return locked_responder && locked_responder->get_caller().name != name;
+          });
+      auto run_command = [=, commands = &leader_->get_commands<Commands>()](
+                             const Request& permitted, ResultCallback<Response> done) {
+        if constexpr (sizeof...(Parameters) == 1) {
+          (commands->*command)(permitted, std::move(done));
+        } else {
+          (commands->*command)(
+              permitted,
+              placement::make_command_limits(context, caller, method.id, permitted, deadline),
+              std::move(done));
+        }
+      };
+      auto start_command =
+          [=, done = placement::on_success(std::move(reply), std::move(run_command))]() mutable {
             placement::authorize_command(context, caller, method, request, std::move(done));
           };
-          // A migration may be decided from the caches alone. If a later leader has granted the
-          // destination's maintenance, a new report of that host ends this term first.
-          if constexpr (std::is_same_v<Request, proto::MigrateVolumeRequest>) {
-            if (election_->get_leased_revision() == 0) {
-              return context.monitor.await_reports({request.host()}, std::move(start_command));
-            }
-          }
-          start_command();
-        });
+      // A migration may be decided from the caches alone. If a later leader has granted the
+      // destination's maintenance, a new report of that host ends this term first.
+      if constexpr (std::is_same_v<Request, proto::MigrateVolumeRequest>) {
+        if (election_->get_leased_revision() == 0) {
+          return context.monitor.await_reports({request.host()}, std::move(start_command));
+        }
+      }
+      start_command();
+    });
   }
 
   template <class Response>

@@ -2,6 +2,8 @@
 
 #include <absl/status/status.h>
 
+#include <functional>
+
 #include "io/event_loop.h"
 #include "proto/host_control.pb.h"
 #include "rpc/channel.h"
@@ -29,19 +31,26 @@ struct HostClock {
 // not here, whatever paused this process, and not on a host that its request reaches late.
 class CommandDeadline {
  public:
-  explicit CommandDeadline(EventLoop& loop)
-      : loop_(&loop), time_(loop.get_time() + kClientTimeout) {}
+  explicit CommandDeadline(
+      EventLoop& loop, std::function<bool()> is_disconnected = [] { return false; })
+      : loop_(&loop),
+        arrival_time_(loop.get_time()),
+        is_disconnected_(std::move(is_disconnected)) {}
 
-  Instant get_time() const { return time_; }
+  // A connection that is accepted after a pause can deliver an old request together with its close.
+  Instant get_time() const {
+    return is_disconnected_() ? arrival_time_ - kClientTimeout : arrival_time_ + kClientTimeout;
+  }
   absl::Status check() const {
-    return loop_->get_time() < time_
+    return loop_->get_time() < get_time()
                ? absl::OkStatus()
                : absl::UnavailableError("the command expired before it began");
   }
 
  private:
   EventLoop* loop_;
-  Instant time_;
+  Instant arrival_time_;
+  std::function<bool()> is_disconnected_;
 };
 
 }  // namespace remora::placement

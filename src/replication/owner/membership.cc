@@ -40,6 +40,10 @@ absl::Status Membership::check_request(const proto::ChangeMembersRequest& reques
 }
 
 void Membership::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {
+  // etcd has applied a swap after it expired. The next swap fails, and returns that record.
+  if (writer_.is_idle() && request.record_revision() > writer_.get_volume().revision) {
+    writer_.submit_change(force_swap, [](const absl::Status& /*status*/) {});
+  }
   if (const absl::Status status = check_request(request); !status.ok()) return done(status);
   if (request.removed_replica_id() != 0) return probe_before_removal(request, std::move(done));
   writer_.submit_change(

@@ -211,6 +211,11 @@ void record_detach(proto::VolumeRecord& record, Sequence release_sequence, bool 
   record.clear_successor();
 }
 
+absl::Status force_swap(proto::VolumeRecord& record) {
+  record.set_swap_token(record.swap_token() + 1);
+  return absl::OkStatus();
+}
+
 absl::Status add_member(proto::VolumeRecord& record, const proto::Member& member) {
   if (member.replica_id() == 0 || member.store_id() == 0 || member.host().empty() ||
       (member.role() != proto::ROLE_INCOMING && member.role() != proto::ROLE_SPARE)) {

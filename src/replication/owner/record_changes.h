@@ -42,6 +42,9 @@ bool lacks_successor(const proto::VolumeRecord& record, const proto::Successor& 
 void record_handover(proto::VolumeRecord& record, Sequence release_sequence);
 void record_detach(proto::VolumeRecord& record, Sequence release_sequence, bool needs_repair);
 
+// Changes nothing but the revision.
+absl::Status force_swap(proto::VolumeRecord& record);
+
 // Lists `member`. If its store is listed already, only promotes a spare there to incoming.
 absl::Status add_member(proto::VolumeRecord& record, const proto::Member& member);
 void remove_member(proto::VolumeRecord& record, ReplicaId id);
