@@ -138,7 +138,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [L63-restart-between-heartbeats](L63-restart-between-heartbeats.md), [L64-volume-mirrored-onto-itself](L64-volume-mirrored-onto-itself.md),
   [L65-repeated-write-behind-the-budget](L65-repeated-write-behind-the-budget.md), [L66-omitted-volume-deletes-itself](L66-omitted-volume-deletes-itself.md),
   [L67-superseded-tombstones](L67-superseded-tombstones.md), [L68-replayed-tombstones](L68-replayed-tombstones.md),
-  [L69-saved-state-on-a-recreated-volume](L69-saved-state-on-a-recreated-volume.md), [L70-hidepid-hides-qemu](L70-hidepid-hides-qemu.md).
+  [L69-saved-state-on-a-recreated-volume](L69-saved-state-on-a-recreated-volume.md), [L70-hidepid-hides-qemu](L70-hidepid-hides-qemu.md),
+  [L71-format-erases-evidence-of-loss](L71-format-erases-evidence-of-loss.md), [L72-failed-freeze-is-forgotten](L72-failed-freeze-is-forgotten.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -184,7 +185,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W92-unfinished-recovery-counted-as-a-deletion](W92-unfinished-recovery-counted-as-a-deletion.md),
   [W93-fence-counts-the-sources-writes](W93-fence-counts-the-sources-writes.md), [W94-G80-restarted-destination](W94-G80-restarted-destination.md),
   [W95-failed-second-migration](W95-failed-second-migration.md), [W96-delayed-claim](W96-delayed-claim.md),
-  [W97-salvage-of-an-unfinished-restore](W97-salvage-of-an-unfinished-restore.md), [W98-start-during-a-takeover](W98-start-during-a-takeover.md).
+  [W97-salvage-of-an-unfinished-restore](W97-salvage-of-an-unfinished-restore.md), [W98-start-during-a-takeover](W98-start-during-a-takeover.md),
+  [W99-another-domain-splits-a-release](W99-another-domain-splits-a-release.md), [W100-request-accepted-after-a-pause](W100-request-accepted-after-a-pause.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -229,7 +231,9 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G75-copy-rate-without-unit](G75-copy-rate-without-unit.md), [G76-started-hook-without-a-socket](G76-started-hook-without-a-socket.md),
   [G79-reload-with-an-omitted-volume](G79-reload-with-an-omitted-volume.md), [G81-hole-punch-without-space](G81-hole-punch-without-space.md),
   [G82-domain-name-with-xml-character](G82-domain-name-with-xml-character.md), [G83-refused-start-cancels-a-release](G83-refused-start-cancels-a-release.md),
-  [G84-rolled-back-store-is-kept](G84-rolled-back-store-is-kept.md), [G85-full-thin-store-stops-cleaning](G85-full-thin-store-stops-cleaning.md).
+  [G84-rolled-back-store-is-kept](G84-rolled-back-store-is-kept.md), [G85-full-thin-store-stops-cleaning](G85-full-thin-store-stops-cleaning.md),
+  [G86-repeated-migration-reuses-an-attachment](G86-repeated-migration-reuses-an-attachment.md),
+  [G87-expired-swap-applies-late](G87-expired-swap-applies-late.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
