@@ -156,11 +156,9 @@ class PlacementService::Instance {
         if (event) event->record_outcome(result.status());
       };
       const placement::Context context = leader_->get_context();
-      const placement::CommandDeadline deadline(
-          loop_, [name = caller.name, weak_responder = std::weak_ptr(shared_responder)] {
-            const auto locked_responder = weak_responder.lock();
-            return locked_responder && locked_responder->get_caller().name != name;
-          });
+      std::erase_if(responders_, [](const auto& entry) { return entry.second.expired(); });
+      responders_[++last_command_id_] = shared_responder;
+      const placement::CommandDeadline deadline(loop_, responders_, last_command_id_);
       auto run_command = [=, commands = &leader_->get_commands<Commands>()](
                              const Request& permitted, ResultCallback<Response> done) {
         if constexpr (sizeof...(Parameters) == 1) {
@@ -232,6 +230,8 @@ class PlacementService::Instance {
   }
 
   EventLoop& loop_;
+  placement::CommandResponders responders_;
+  uint64_t last_command_id_ = 0;
   Network& network_;
   metadata::GenerationGuard store_;
   PlacementOptions options_;

@@ -2,11 +2,13 @@
 
 #include <absl/status/status.h>
 
-#include <functional>
+#include <map>
+#include <memory>
 
 #include "io/event_loop.h"
 #include "proto/host_control.pb.h"
 #include "rpc/channel.h"
+#include "rpc/server.h"
 
 namespace remora::placement {
 
@@ -27,20 +29,24 @@ struct HostClock {
   Instant receive_time;
 };
 
+// By command id. A responder expires when its command ends.
+using CommandResponders = std::map<uint64_t, std::weak_ptr<rpc::Responder>>;
+
 // Created when a command arrives. Once its client may have given up, the command begins no change:
 // not here, whatever paused this process, and not on a host that its request reaches late.
 class CommandDeadline {
  public:
-  explicit CommandDeadline(
-      EventLoop& loop, std::function<bool()> is_disconnected = [] { return false; })
+  explicit CommandDeadline(EventLoop& loop)
+      : loop_(&loop), time_(loop.get_time() + kClientTimeout) {}
+  // `responders` outlives this object.
+  CommandDeadline(EventLoop& loop, const CommandResponders& responders, uint64_t command_id)
       : loop_(&loop),
-        arrival_time_(loop.get_time()),
-        is_disconnected_(std::move(is_disconnected)) {}
+        time_(loop.get_time() + kClientTimeout),
+        responders_(&responders),
+        command_id_(command_id) {}
 
   // A connection that is accepted after a pause can deliver an old request together with its close.
-  Instant get_time() const {
-    return is_disconnected_() ? arrival_time_ - kClientTimeout : arrival_time_ + kClientTimeout;
-  }
+  Instant get_time() const { return is_client_disconnected() ? time_ - 2 * kClientTimeout : time_; }
   absl::Status check() const {
     return loop_->get_time() < get_time()
                ? absl::OkStatus()
@@ -48,9 +54,16 @@ class CommandDeadline {
   }
 
  private:
+  bool is_client_disconnected() const {
+    if (responders_ == nullptr || !responders_->contains(command_id_)) return false;
+    const auto responder = responders_->at(command_id_).lock();
+    return responder && responder->get_caller().name.empty();
+  }
+
   EventLoop* loop_;
-  Instant arrival_time_;
-  std::function<bool()> is_disconnected_;
+  Instant time_;
+  const CommandResponders* responders_ = nullptr;
+  uint64_t command_id_ = 0;
 };
 
 }  // namespace remora::placement
