@@ -7,13 +7,13 @@ record alone is not evidence.
 
 | Code path | Effect | Positive evidence |
 |---|---|---|
-| Removal of a member | Tombstone; the host then deletes the replica | The owner has stopped counting it, and three other full members then report that they are complete. The reports expire after 2 s ([L41](L41-late-removal.md)). |
-| Removal of an incomplete member from a full store | The same | Every committed sequence is on three other hosts, in every chunk. A spare counts only above the highest trim sent ([G2](G2-overfull-deadlock.md)). |
+| Removal of a member | Tombstone; the host then deletes the replica | The owner has stopped counting it, and three other full members then report that they are complete. The reports expire after 2 s ([L41](bugs/L41-late-removal.md)). |
+| Removal of an incomplete member from a full store | The same | Every committed sequence is on three other hosts, in every chunk. A spare counts only above the highest trim sent ([G2](bugs/G2-overfull-deadlock.md)). |
 | Trim | A spare drops writes | Three full members durably cover them. |
-| `volume delete`, if a guest may be attached | Deletes every replica | Members on fewer than three hosts could accept a write. A member is ruled out only if its host says that the store is gone, it has promised a blocked takeover's epoch, or the operator has removed its host or salvaged the volume ([L8](L8-deletion-of-a-served-volume.md)). Or a recovery has sealed the opened epoch, and deletion markers on three hosts block every takeover ([G77](W90-G77-G78-simulator-finds.md)). |
-| Cleaning | Frees a segment | Every live block has been relocated. An unreadable block holds its segment until it is readable, repaired or overwritten ([L1](L1-cleaner-read-error.md)). |
-| [Takeover](../docs/architecture.md#takeover) | Drops the tail beyond the end that it finds | Of the members that are not excluded, those on all but two hosts, and at least one, are sealed. Unconfirmed replies count as missing while an absent member may answer. Two absent members are abandoned only if their hosts no longer list the stores, or are being removed ([L34](L34-takeover-abandons-missing-stores.md)); a single one also after the replacement delay. |
-| `volume restore --overwrite` | Zeroes the volume | The whole input has been read, and an export verified ([L23](L23-overwrite-before-verification.md)). |
+| `volume delete`, if a guest may be attached | Deletes every replica | Members on fewer than three hosts could accept a write. A member is ruled out only if its host says that the store is gone, it has promised a blocked takeover's epoch, or the operator has removed its host or salvaged the volume ([L8](bugs/L8-deletion-of-a-served-volume.md)). Or a recovery has sealed the opened epoch, and deletion markers on three hosts block every takeover ([G77](bugs/W90-G77-G78-simulator-finds.md)). |
+| Cleaning | Frees a segment | Every live block has been relocated. An unreadable block holds its segment until it is readable, repaired or overwritten ([L1](bugs/L1-cleaner-read-error.md)). |
+| [Takeover](../docs/architecture.md#takeover) | Drops the tail beyond the end that it finds | Of the members that are not excluded, those on all but two hosts, and at least one, are sealed. Unconfirmed replies count as missing while an absent member may answer. Two absent members are abandoned only if their hosts no longer list the stores, or are being removed ([L34](bugs/L34-takeover-abandons-missing-stores.md)); a single one also after the replacement delay. |
+| `volume restore --overwrite` | Zeroes the volume | The whole input has been read, and an export verified ([L23](bugs/L23-overwrite-before-verification.md)). |
 
 ## Formatting a store, or declaring it lost
 
@@ -35,7 +35,7 @@ later becomes defective.
 |---|---|---|
 | OrphanCollector, no record | Deletes a replica | Deletion markers from members on two hosts |
 | OrphanCollector, unlisted | Deletes a replica | A proven record at least as new as the stored one, and three hosts complete through the replica's highest sequence |
-| OrphanCollector, tombstone | Deletes a replica | The volume's record is absent while etcd still has the tombstone, or as above. Two hosts suffice if they also have later writes, whose only repair needs the replica's space ([L46](L46-removal-during-an-etcd-disk-stall.md)) |
+| OrphanCollector, tombstone | Deletes a replica | The volume's record is absent while etcd still has the tombstone, or as above. Two hosts suffice if they also have later writes, whose only repair needs the replica's space ([L46](bugs/L46-removal-during-an-etcd-disk-stall.md)) |
 | Rebuild::add_tombstones | Tombstone | A proven or accepted record omits the replica, and a listed one has at least its commit point |
 | Rebuild::has_deletion_begun | Tombstones, and drops the record | A proven record, markers or tombstones on two hosts, fewer than three replicas left |
 | Rebuild::add_snapshot | Copies a tombstone | etcd or the backup holds it |

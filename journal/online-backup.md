@@ -54,7 +54,7 @@ Clocks of different hosts are not comparable, so the stop waits until the disks 
 A raw file that `qemu-img` converts afterwards doubles the space and the I/O, and cannot tell a discarded block from an
 unchanged one. So the exporter writes qcow2 itself: it only appends clusters, which makes every reference count 1. That
 also lets the image carry its own identity in a header extension, and an autoclear bit shows whether QEMU has since
-opened it for writing. Restores have [their own reader](L16-long-export-chain.md), and tests run `qemu-img check` on the images.
+opened it for writing. Restores have [their own reader](bugs/L16-long-export-chain.md), and tests run `qemu-img check` on the images.
 
 Overlays use subclusters because 4 KiB clusters end at 8 TiB, QEMU's limit for the L1 table.
 

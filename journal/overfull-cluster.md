@@ -46,7 +46,7 @@ must now also leave its target with no more provisioned bytes than its source ha
 Stopping a volume's writes while two of its copies are on full stores would keep them complete. But its guest would
 then wait for a whole copy in every cluster, also one with space. The fix is to let an incomplete member go once the
 others and the spares hold each of its writes three times, which changes the owner's rule for a removal:
-see [G2](G2-overfull-deadlock.md).
+see [G2](bugs/G2-overfull-deadlock.md).
 
 ## Not built
 

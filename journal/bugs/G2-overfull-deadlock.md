@@ -1,6 +1,6 @@
 # G2: an overfull cluster deadlocked writes
 
-**Found by** the case `83-None` of `test_space.py`; see [overfull-cluster.md](overfull-cluster.md). An independent model
+**Found by** the case `83-None` of `test_space.py`; see [overfull-cluster.md](../overfull-cluster.md). An independent model
 tester of the store made it deterministic.
 
 **Symptom.** A volume outgrew two of its stores and continued on spares. Only one new copy found a target. Both incomplete

@@ -9,7 +9,7 @@ volumes had 8 MiB in flight.
 
 **Fix.** Tails count as used. A thin store accepts appends into its reserved segments after it has reported the full
 file system. Members divide the margin among their replicas and report the share, and owners stay within it:
-see [Appends in flight](../docs/store.md#appends-in-flight).
+see [Appends in flight](../../docs/store.md#appends-in-flight).
 After a restart, all reads also waited for the repeated writes, which waited for space. Now only overlapping ones do.
 
 **Cost.** A thin store with a replica reserves three more segments. A volume may have less than 8 MiB in flight on a thin

@@ -1,6 +1,6 @@
 # G36: a hung ext4 without lazytime blocked its I/O thread
 
-Recorded in [hung-devices.md](hung-devices.md); reproduced by an independent model tester of overload.
+Recorded in [hung-devices.md](../hung-devices.md); reproduced by an independent model tester of overload.
 
 **Symptom.** A device that stopped during a journal write delayed a guest on another device.
 

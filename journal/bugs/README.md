@@ -1,0 +1,147 @@
+# Bug reports
+
+Each file gives the cause, the fix and its tests. Open bugs are under [known issues](../../README.md#known-issues).
+
+- **Lost or wrong data:** [L1-cleaner-read-error](L1-cleaner-read-error.md), [L2-write-lost-in-automatic-abort](L2-write-lost-in-automatic-abort.md),
+  [L3-closed-connection-order](L3-closed-connection-order.md), [L4-activation-revives-fenced-domain](L4-activation-revives-fenced-domain.md),
+  [L5-outdated-detached-record](L5-outdated-detached-record.md), [L6-orphan-deleted-without-marker](L6-orphan-deleted-without-marker.md),
+  [L7-unproven-records](L7-unproven-records.md), [L8-deletion-of-a-served-volume](L8-deletion-of-a-served-volume.md), [L9-foreign-store](L9-foreign-store.md),
+  [L10-dead-owner-is-not-repaired](L10-dead-owner-is-not-repaired.md), [L11-write-past-used-ring](L11-write-past-used-ring.md),
+  [L12-log-mark-after-reconnection](L12-log-mark-after-reconnection.md), [L13-connection-keeper](L13-connection-keeper.md),
+  [L14-unfinished-libvirt-migration](L14-unfinished-libvirt-migration.md), [L15-export-checksums](L15-export-checksums.md),
+  [L16-long-export-chain](L16-long-export-chain.md), [L17-damage-per-block](L17-damage-per-block.md), [L18-old-copy](L18-old-copy.md),
+  [L19-restored-snapshot](L19-restored-snapshot.md), [L20-lost-rolled-back-store](L20-lost-rolled-back-store.md),
+  [L21-split-write-repeated](L21-split-write-repeated.md), [L22-export-from-fenced-owner](L22-export-from-fenced-owner.md),
+  [L23-overwrite-before-verification](L23-overwrite-before-verification.md), [L24-suspended-restore](L24-suspended-restore.md),
+  [L25-truncated-base](L25-truncated-base.md), [L26-base-from-another-history](L26-base-from-another-history.md),
+  [L27-stale-permission-to-claim](L27-stale-permission-to-claim.md), [L28-fenced-owner-returns](L28-fenced-owner-returns.md),
+  [L29-late-discard](L29-late-discard.md), [L30-refused-copy](L30-refused-copy.md), [L31-repeated-generation](L31-repeated-generation.md),
+  [L32-deleted-log](L32-deleted-log.md), [L33-salvage-omits-successor-write](L33-salvage-omits-successor-write.md),
+  [L34-takeover-abandons-missing-stores](L34-takeover-abandons-missing-stores.md),
+  [L35-cleanup-deletes-restored-volume](L35-cleanup-deletes-restored-volume.md), [L36-base-replaced-during-restore](L36-base-replaced-during-restore.md),
+  [L37-fenced-domain-migrates](L37-fenced-domain-migrates.md), [L38-nbd-destination-after-failed-migration](L38-nbd-destination-after-failed-migration.md),
+  [L39-abort-during-detach](L39-abort-during-detach.md), [L39-stale-source-keeps-disk](L39-stale-source-keeps-disk.md),
+  [L40-reload-forgets-paused-guest](L40-reload-forgets-paused-guest.md), [L41-late-removal](L41-late-removal.md),
+  [L42-restore-reopened-image](L42-restore-reopened-image.md), [L43-restore-holds-volume](L43-restore-holds-volume.md),
+  [L44-unopened-store-is-unsurveyed](L44-unopened-store-is-unsurveyed.md), [L45-write-of-a-disconnected-client](L45-write-of-a-disconnected-client.md),
+  [L46-removal-during-an-etcd-disk-stall](L46-removal-during-an-etcd-disk-stall.md), [L47-deleted-map](L47-deleted-map.md),
+  [L48-outdated-tombstone](L48-outdated-tombstone.md), [L49-rolled-back-store-surveyed](L49-rolled-back-store-surveyed.md),
+  [L50-outdated-salvage](L50-outdated-salvage.md), [L51-slow-hook](L51-slow-hook.md), [L52-import-signature-variants](L52-import-signature-variants.md),
+  [L53-fenced-source-takes-volume-back](L53-fenced-source-takes-volume-back.md), [L54-replacement-on-previous-version](L54-replacement-on-previous-version.md),
+  [L55-nbd-write-repeated-over-a-zeroing](L55-nbd-write-repeated-over-a-zeroing.md),
+  [L56-absent-hosts-counted-as-removed](L56-absent-hosts-counted-as-removed.md),
+  [L57-replaced-store-counted-as-surveyed](L57-replaced-store-counted-as-surveyed.md),
+  [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md), [L60-corrupt-tail-record](L60-corrupt-tail-record.md),
+  [L61-image-marked-corrupt](L61-image-marked-corrupt.md), [L62-export-opened-for-writing](L62-export-opened-for-writing.md),
+  [L63-restart-between-heartbeats](L63-restart-between-heartbeats.md), [L64-volume-mirrored-onto-itself](L64-volume-mirrored-onto-itself.md),
+  [L65-repeated-write-behind-the-budget](L65-repeated-write-behind-the-budget.md), [L66-omitted-volume-deletes-itself](L66-omitted-volume-deletes-itself.md),
+  [L67-superseded-tombstones](L67-superseded-tombstones.md), [L68-replayed-tombstones](L68-replayed-tombstones.md),
+  [L69-saved-state-on-a-recreated-volume](L69-saved-state-on-a-recreated-volume.md), [L70-hidepid-hides-qemu](L70-hidepid-hides-qemu.md),
+  [L71-format-erases-evidence-of-loss](L71-format-erases-evidence-of-loss.md), [L72-failed-freeze-is-forgotten](L72-failed-freeze-is-forgotten.md).
+- **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
+  [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
+  [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
+  [W6-deadline-after-authorization](W6-deadline-after-authorization.md),
+  [W7-unknown-outcome-of-a-direct-migration](W7-unknown-outcome-of-a-direct-migration.md), [W8-resume-after-a-takeover](W8-resume-after-a-takeover.md),
+  [W9-hook-infers-vm-state](W9-hook-infers-vm-state.md), [W12-refused-start-takes-boot-disk](W12-refused-start-takes-boot-disk.md),
+  [W14-deposed-leader-keeps-serving](W14-deposed-leader-keeps-serving.md), [W15-safe-to-reboot-without-spare](W15-safe-to-reboot-without-spare.md),
+  [W16-grant-misses-migration](W16-grant-misses-migration.md), [W17-resumed-source-ignores-grant](W17-resumed-source-ignores-grant.md),
+  [W18-hook-outlives-cycle](W18-hook-outlives-cycle.md), [W19-grant-without-holder](W19-grant-without-holder.md),
+  [W20-W22-deleted-volumes-return](W20-W22-deleted-volumes-return.md), [W21-foreign-backup](W21-foreign-backup.md),
+  [W24-revived-policies](W24-revived-policies.md), [W25-two-hosts-fence-one-owner](W25-two-hosts-fence-one-owner.md),
+  [W26-fence-of-an-older-release](W26-fence-of-an-older-release.md), [W27-damage-marks-after-a-crash](W27-damage-marks-after-a-crash.md),
+  [W28-lazy-unmount](W28-lazy-unmount.md), [W29-read-state-of-a-removed-member](W29-read-state-of-a-removed-member.md),
+  [W30-resize-of-a-saved-guest](W30-resize-of-a-saved-guest.md), [W32-discard-exit-code](W32-discard-exit-code.md),
+  [W33-outdated-status-figures](W33-outdated-status-figures.md), [W34-plan-misses-direct-handover](W34-plan-misses-direct-handover.md),
+  [W35-partial-publication](W35-partial-publication.md), [W36-spare-lost-during-maintenance](W36-spare-lost-during-maintenance.md),
+  [W37-outdated-size-on-a-destination](W37-outdated-size-on-a-destination.md), [W39-command-during-precopy](W39-command-during-precopy.md),
+  [W40-preparation-before-the-domain](W40-preparation-before-the-domain.md), [W42-release-of-another-attachment](W42-release-of-another-attachment.md),
+  [W43-failed-preparation-cancels-a-later-one](W43-failed-preparation-cancels-a-later-one.md), [W44-resent-migration](W44-resent-migration.md),
+  [W45-release-without-a-quorum](W45-release-without-a-quorum.md), [W46-late-host-command](W46-late-host-command.md),
+  [W47-fence-after-a-placement-restart](W47-fence-after-a-placement-restart.md), [W48-drain-with-a-resumable-source](W48-drain-with-a-resumable-source.md),
+  [W49-return-migration-detach](W49-return-migration-detach.md), [W50-restored-paused-domain](W50-restored-paused-domain.md),
+  [W51-readmitted-member](W51-readmitted-member.md), [W52-fence-after-a-partial-recovery](W52-fence-after-a-partial-recovery.md),
+  [W53-pause-during-a-takeover](W53-pause-during-a-takeover.md), [W54-unplugged-disk](W54-unplugged-disk.md),
+  [W55-abort-after-migration](W55-abort-after-migration.md), [W56-failed-start-cancels-release](W56-failed-start-cancels-release.md),
+  [W57-refused-migration-detaches](W57-refused-migration-detaches.md), [W58-storage-migration](W58-storage-migration.md),
+  [W59-keeper-causes-a-refusal](W59-keeper-causes-a-refusal.md), [W60-paused-domain-loses-source](W60-paused-domain-loses-source.md),
+  [W61-grant-with-a-full-spare](W61-grant-with-a-full-spare.md), [W62-fstab-symbolic-link](W62-fstab-symbolic-link.md),
+  [W63-mistyped-host-alias](W63-mistyped-host-alias.md), [W64-lost-block-called-catching-up](W64-lost-block-called-catching-up.md),
+  [W65-only-device](W65-only-device.md), [W66-export-leaves-volume-attached](W66-export-leaves-volume-attached.md),
+  [W67-read-fails-before-repair](W67-read-fails-before-repair.md), [W68-successive-migrations](W68-successive-migrations.md),
+  [W69-delayed-hook-request](W69-delayed-hook-request.md), [W70-enospc-after-disc](W70-enospc-after-disc.md),
+  [W71-repeated-recovery-fails-a-guest](W71-repeated-recovery-fails-a-guest.md), [W72-grant-before-failure-detection](W72-grant-before-failure-detection.md),
+  [W73-source-of-the-previous-release](W73-source-of-the-previous-release.md), [W74-release-after-a-short-partition](W74-release-after-a-short-partition.md),
+  [W75-hook-under-a-previous-leader](W75-hook-under-a-previous-leader.md), [W76-compound-hook](W76-compound-hook.md),
+  [W77-revoked-key-installed](W77-revoked-key-installed.md), [W78-empty-path](W78-empty-path.md),
+  [W79-repeated-recovery-restores-a-deleted-volume](W79-repeated-recovery-restores-a-deleted-volume.md),
+  [W80-undone-resize-confirmed](W80-undone-resize-confirmed.md), [W81-resized-new-volume-counts-as-attached](W81-resized-new-volume-counts-as-attached.md),
+  [W82-W83-confirmed-deletion-undone](W82-W83-confirmed-deletion-undone.md), [W84-resize-beside-a-deletion](W84-resize-beside-a-deletion.md),
+  [W85-false-lost-writes-after-an-upgrade](W85-false-lost-writes-after-an-upgrade.md),
+  [W86-deleted-volume-returns-unproven](W86-deleted-volume-returns-unproven.md), [W87-outdated-list-after-a-recovery](W87-outdated-list-after-a-recovery.md),
+  [W90-G77-G78-simulator-finds](W90-G77-G78-simulator-finds.md), [W91-fence-of-a-source-ends-its-destination](W91-fence-of-a-source-ends-its-destination.md),
+  [W92-unfinished-recovery-counted-as-a-deletion](W92-unfinished-recovery-counted-as-a-deletion.md),
+  [W93-fence-counts-the-sources-writes](W93-fence-counts-the-sources-writes.md), [W94-G80-restarted-destination](W94-G80-restarted-destination.md),
+  [W95-failed-second-migration](W95-failed-second-migration.md), [W96-delayed-claim](W96-delayed-claim.md),
+  [W97-salvage-of-an-unfinished-restore](W97-salvage-of-an-unfinished-restore.md), [W98-start-during-a-takeover](W98-start-during-a-takeover.md),
+  [W99-another-domain-splits-a-release](W99-another-domain-splits-a-release.md), [W100-request-accepted-after-a-pause](W100-request-accepted-after-a-pause.md).
+- **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
+  [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
+  [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
+  [A6-http-connections](A6-http-connections.md), [A7-revoked-host-in-etcd](A7-revoked-host-in-etcd.md),
+  [A8-administrator-commands](A8-administrator-commands.md), [A9-hook-stays-root](A9-hook-stays-root.md), [A10-early-preparation](A10-early-preparation.md),
+  [A11-install-restores-retired-authority](A11-install-restores-retired-authority.md).
+- **Stalls and outages:** [G1-refused-record](G1-refused-record.md), [G2-overfull-deadlock](G2-overfull-deadlock.md),
+  [G3-saturated-network](G3-saturated-network.md), [G4-spares-in-unreachable-domain](G4-spares-in-unreachable-domain.md),
+  [G5-deputy-fences-a-live-owner](G5-deputy-fences-a-live-owner.md), [G6-no-room-for-a-large-copy](G6-no-room-for-a-large-copy.md),
+  [G7-takeover-beside-a-slow-disk](G7-takeover-beside-a-slow-disk.md), [G8-map-outgrows-its-share](G8-map-outgrows-its-share.md),
+  [G9-cleaning-on-a-full-file-system](G9-cleaning-on-a-full-file-system.md), [G10-stop-with-pending-etcd-request](G10-stop-with-pending-etcd-request.md),
+  [G11-large-restart-state](G11-large-restart-state.md), [G12-stop-beside-hung-device](G12-stop-beside-hung-device.md),
+  [G13-reply-lost-in-move](G13-reply-lost-in-move.md), [G14-takeover-waits-for-maintenance](G14-takeover-waits-for-maintenance.md),
+  [G15-power-loss-with-a-dead-spare](G15-power-loss-with-a-dead-spare.md), [G16-crash-under-a-running-guest](G16-crash-under-a-running-guest.md),
+  [G17-rotation-with-existing-etcd](G17-rotation-with-existing-etcd.md), [G18-unreachable-daemon-in-probe](G18-unreachable-daemon-in-probe.md),
+  [G19-duplicate-host](G19-duplicate-host.md), [G20-survey-passes-hung-device](G20-survey-passes-hung-device.md), [G21-first-watermark](G21-first-watermark.md),
+  [G22-reconnection-in-a-full-cluster](G22-reconnection-in-a-full-cluster.md), [G23-unaligned-discard](G23-unaligned-discard.md),
+  [G24-another-writer-takes-the-reserve](G24-another-writer-takes-the-reserve.md), [G25-no-free-inode](G25-no-free-inode.md),
+  [G26-read-of-a-lost-block](G26-read-of-a-lost-block.md), [G27-read-after-an-etcd-outage](G27-read-after-an-etcd-outage.md),
+  [G28-reload-while-stores-open](G28-reload-while-stores-open.md), [G29-thread-limit](G29-thread-limit.md),
+  [G30-reload-closes-unrecorded-successor](G30-reload-closes-unrecorded-successor.md), [G31-restart-during-reload](G31-restart-during-reload.md),
+  [G32-restart-inside-a-message](G32-restart-inside-a-message.md), [G33-socket-creation](G33-socket-creation.md),
+  [G34-closed-connections-exhaust-limit](G34-closed-connections-exhaust-limit.md), [G35-resume-waits-for-own-grant](G35-resume-waits-for-own-grant.md),
+  [G36-journaled-timestamps](G36-journaled-timestamps.md), [G37-patch-misses-new-vm](G37-patch-misses-new-vm.md),
+  [G38-reload-closes-predecessor](G38-reload-closes-predecessor.md), [G39-partitioned-internal-owner](G39-partitioned-internal-owner.md),
+  [G40-export-timeout-without-placement](G40-export-timeout-without-placement.md), [G41-restore-check-latency](G41-restore-check-latency.md),
+  [G42-second-cluster-id](G42-second-cluster-id.md), [G43-recovery-with-an-intact-etcd](G43-recovery-with-an-intact-etcd.md),
+  [G44-patch-migrates-a-restore](G44-patch-migrates-a-restore.md), [G45-guest-of-a-deleted-volume](G45-guest-of-a-deleted-volume.md),
+  [G46-salvage-during-a-migration](G46-salvage-during-a-migration.md), [G47-http-port-in-use](G47-http-port-in-use.md),
+  [G48-stale-socket-files](G48-stale-socket-files.md), [G49-keeper-after-package-removal](G49-keeper-after-package-removal.md),
+  [G50-salvage-beside-the-owner](G50-salvage-beside-the-owner.md), [G51-patch-cycle-upgrades-leader](G51-patch-cycle-upgrades-leader.md),
+  [G52-removed-hosts-in-a-backup](G52-removed-hosts-in-a-backup.md), [G53-drain-of-whole-domain](G53-drain-of-whole-domain.md),
+  [G54-vm-exceeds-default-limit](G54-vm-exceeds-default-limit.md), [G55-late-release](G55-late-release.md),
+  [G56-damaged-partial-last-block](G56-damaged-partial-last-block.md), [G57-host-count-outlasts-removal](G57-host-count-outlasts-removal.md),
+  [G58-size-before-the-members](G58-size-before-the-members.md), [G59-paused-guest-of-a-former-owner](G59-paused-guest-of-a-former-owner.md),
+  [G60-fill-restarts-its-chunk](G60-fill-restarts-its-chunk.md), [G61-isolated-leader-keeps-leading](G61-isolated-leader-keeps-leading.md),
+  [G62-retained-replica-blocks-repair](G62-retained-replica-blocks-repair.md), [G63-address-key-outlasts-a-removal](G63-address-key-outlasts-a-removal.md),
+  [G64-delayed-address-blocks-a-recovery](G64-delayed-address-blocks-a-recovery.md),
+  [G65-state-file-without-a-directory](G65-state-file-without-a-directory.md), [G67-stop-with-a-resumed-source](G67-stop-with-a-resumed-source.md),
+  [G68-interrupted-write-out](G68-interrupted-write-out.md), [G69-swap-while-etcd-refuses-writes](G69-swap-while-etcd-refuses-writes.md),
+  [G71-join-with-earlier-credentials](G71-join-with-earlier-credentials.md), [G74-inherited-signal-state](G74-inherited-signal-state.md),
+  [G75-copy-rate-without-unit](G75-copy-rate-without-unit.md), [G76-started-hook-without-a-socket](G76-started-hook-without-a-socket.md),
+  [G79-reload-with-an-omitted-volume](G79-reload-with-an-omitted-volume.md), [G81-hole-punch-without-space](G81-hole-punch-without-space.md),
+  [G82-domain-name-with-xml-character](G82-domain-name-with-xml-character.md), [G83-refused-start-cancels-a-release](G83-refused-start-cancels-a-release.md),
+  [G84-rolled-back-store-is-kept](G84-rolled-back-store-is-kept.md), [G85-full-thin-store-stops-cleaning](G85-full-thin-store-stops-cleaning.md),
+  [G86-repeated-migration-reuses-an-attachment](G86-repeated-migration-reuses-an-attachment.md),
+  [G87-expired-swap-applies-late](G87-expired-swap-applies-late.md).
+- **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
+  [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
+  [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
+  [P6-concurrent-verifications](P6-concurrent-verifications.md), [P7-no-spare-in-three-domains](P7-no-spare-in-three-domains.md),
+  [P8-removal-without-a-spare](P8-removal-without-a-spare.md), [P9-offline-spare](P9-offline-spare.md), [P10-copies-delay-guests](P10-copies-delay-guests.md),
+  [P11-takeover-awaits-an-excluded-member](P11-takeover-awaits-an-excluded-member.md), [P12-damage-on-a-spare](P12-damage-on-a-spare.md),
+  [P13-scrub-in-a-crash-loop](P13-scrub-in-a-crash-loop.md), [P14-repeated-signals](P14-repeated-signals.md),
+  [P15-partly-stored-write](P15-partly-stored-write.md), [P17-no-spare-after-link-faults](P17-no-spare-after-link-faults.md).
+- **Other:** [E1-thread-sanitizer-suppressions](E1-thread-sanitizer-suppressions.md), [N2-abandoned-member](N2-abandoned-member.md),
+  [N7-failure-after-the-seal](N7-failure-after-the-seal.md), [N15-lagging-copy](N15-lagging-copy.md),
+  [N24-opening-without-a-reserve](N24-opening-without-a-reserve.md), [N33-late-start-failure](N33-late-start-failure.md),
+  [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md), [N47-revoked-server-certificate](N47-revoked-server-certificate.md),
+  [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md).
