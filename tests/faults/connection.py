@@ -5,6 +5,8 @@ from typing import Any, NamedTuple, Protocol
 
 import nbd
 
+from tests.support.nbd_handle import NbdHandle
+
 
 class Request(NamedTuple):
     id: int
@@ -45,7 +47,7 @@ class NbdConnection:
         self._completions: list[Completion] = []
 
     def connect(self) -> None:
-        self._handle = nbd.NBD()
+        self._handle = NbdHandle()
         self._completions = []
         self._handle.set_strict_mode(0)  # The server decides whether a range is valid.
         try:

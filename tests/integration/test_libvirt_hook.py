@@ -14,6 +14,7 @@ import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError
 from tests.support.deployment import create_deployment, start_cluster
+from tests.support.nbd_handle import NbdHandle
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -57,7 +58,7 @@ class Domain:
             self.run_hook("release")
             raise
         for name, socket in self._sockets.items():
-            self.handles[name] = nbd.NBD()
+            self.handles[name] = NbdHandle()
             self.handles[name].connect_unix(str(socket))
         return self
 
@@ -191,7 +192,7 @@ def test_unreachable_destination_keeps_its_preparation(deployment, volumes):
         source.stop()
     deployment.start("host1")
     deployment.wait_until_up("host1")
-    handle = nbd.NBD()
+    handle = NbdHandle()
     handle.connect_unix(str(destination.link_directory / "data/nbd"))
     handle.pwrite(BLOCK, 0)
     assert get_hosts(volumes[:1]) == {("host1", None)}

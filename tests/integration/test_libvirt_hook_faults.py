@@ -12,6 +12,7 @@ from tests.integration import test_libvirt_hook
 from tests.integration.test_libvirt_hook import BLOCK, DOMAIN_UUID, Domain, get_hosts
 from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
+from tests.support.nbd_handle import NbdHandle
 
 deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
 
@@ -136,7 +137,7 @@ def test_unwritten_volume_returns_once_its_source_answers(deployment, volumes):
         deployment.wait_until_up("host3")
         destination.wait_for_release()
         assert get_hosts(volumes) == {("host3", None)}
-        handle = nbd.NBD()
+        handle = NbdHandle()
         handle.connect_unix(str(source.link_directory / "data/nbd"))
         handle.pwrite(BLOCK, 0)
 

@@ -5,7 +5,6 @@ import socket
 import struct
 import time
 
-import nbd
 import pytest
 
 from tests.integration.test_space import write_until_stalled
@@ -13,6 +12,7 @@ from tests.support.cluster import KIB, MIB
 from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
                                  is_command_complete)
 from tests.support.known_bugs import expect_bug
+from tests.support.nbd_handle import NbdHandle
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -114,7 +114,7 @@ def encode_request(command, offset, length):
 def test_reload_repeats_a_write_behind_unread_replies(cluster):
     """L65: the headers of the replies exceed the connection's limit."""
     uri = Volume(cluster, "db", 2 * MIB).attach("host0")
-    observer, handle = connect_nbd(uri), nbd.NBD()
+    observer, handle = connect_nbd(uri), NbdHandle()
     observer.pwrite(b"y" * BLOCK_BYTES, MIB)
     handle.set_request_structured_replies(False)
     handle.connect_uri(uri)

@@ -4,12 +4,12 @@ import os
 import signal
 from pathlib import Path
 
-import nbd
 import pytest
 
 from tests.support.cluster import MIB, READY_MESSAGE
 from tests.support.guest import (BLOCK_BYTES, assert_fenced, create_filled_guest,
                                  is_command_complete)
+from tests.support.nbd_handle import NbdHandle
 from tests.support.vhost_user import VhostUserClient
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -20,7 +20,7 @@ pytestmark = [pytest.mark.sanitized, pytest.mark.cluster(nodes=4)]
 def test_nbd_handshake_continues(cluster):
     """G32."""
     guest = create_filled_guest(cluster, MIB)
-    guest.handle = nbd.NBD()
+    guest.handle = NbdHandle()
     guest.handle.set_opt_mode(True)
     guest.handle.connect_uri(guest.uri)
     cluster.reload("host0")

@@ -6,6 +6,7 @@ import pytest
 from tests.integration import test_libvirt_hook
 from tests.integration.test_libvirt_hook import BLOCK, Domain, get_hosts
 from tests.support.cluster import READY_MESSAGE
+from tests.support.nbd_handle import NbdHandle
 from tests.support.vhost_user import VhostUserClient
 from tests.support.waiting import wait_until
 
@@ -29,7 +30,7 @@ def test_first_nbd_write_takes_a_volume_that_has_not_reconnected(deployment, vol
     deployment.wait_until_up("host1")
     wait_until(lambda: deployment.read_log("host1").count(READY_MESSAGE) == 2,
                description="the sockets of host1")
-    handle = nbd.NBD()
+    handle = NbdHandle()
     handle.connect_unix(str(destination.link_directory / "data/nbd"))
     handle.pwrite(BLOCK, 0)
     with pytest.raises(nbd.Error, match="not permitted"):

@@ -142,6 +142,13 @@ class Cluster:
             lines = self.read_log(path.stem).splitlines()
             print(f"--- {path.name}", *lines[-LOG_TAIL_LINE_COUNT:], sep="\n")
 
+    def save_logs(self) -> Path:
+        """Copies the logs to a directory that outlasts the cluster, named for the current test."""
+        test_name = re.sub(r"\W+", "_", os.environ.get("PYTEST_CURRENT_TEST", "cluster"))[-200:]
+        output_directory = BUILD_DIRECTORY / "test-logs" / test_name / self.directory.parent.name
+        shutil.copytree(self.directory / "logs", output_directory, dirs_exist_ok=True)
+        return output_directory
+
     def _record_crashes(self, names: Iterable[str]) -> None:
         processes = self.get_processes()
         self._crashed_names.update(name for name in names if name not in self._stopped_names
@@ -166,6 +173,7 @@ def run_cluster(options: str, user: str | None = None) -> Iterator[Cluster]:
             yield cluster
         except BaseException:
             cluster.print_log_tails()
+            print(f"the logs are in {cluster.save_logs()}")
             raise
         finally:
             cluster.stop()

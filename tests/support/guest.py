@@ -11,6 +11,7 @@ import nbd
 import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, KIB, MIB, Cluster, Json
+from tests.support.nbd_handle import NbdHandle
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -18,7 +19,7 @@ BLOCK_BYTES = 4 * KIB
 
 
 def connect_nbd(uri: str) -> Any:
-    handle = nbd.NBD()
+    handle = NbdHandle()
     handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
     handle.connect_uri(uri)
     return handle
