@@ -1,6 +1,6 @@
 #include "simulation/checkers/tracked_store.h"
 
-#include "replication/protocol/stored_record.h"
+#include "replication/record/stored_record.h"
 
 namespace remora::sim {
 

@@ -1,5 +1,5 @@
 // Waits of an owner that must end, or that must not happen at all.
-#include "replication/protocol/stored_record.h"
+#include "replication/record/stored_record.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {

@@ -2,8 +2,8 @@
 
 #include "proto/host_control.pb.h"
 #include "proto/volumes.pb.h"
-#include "replication/owner/record_changes.h"
 #include "replication/owner/record_writer.h"
+#include "replication/record/record_changes.h"
 #include "simulation/hosts/data_model.h"
 
 namespace remora::fleet {

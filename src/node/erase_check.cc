@@ -5,7 +5,7 @@
 
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
-#include "replication/protocol/replica_report.h"
+#include "replication/record/replica_report.h"
 
 namespace remora {
 namespace {

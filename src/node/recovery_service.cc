@@ -7,9 +7,9 @@
 #include "base/parallel.h"
 #include "metadata/keys.h"
 #include "node/attachment_table.h"
-#include "replication/protocol/replica_report.h"
-#include "replication/protocol/stored_record.h"
 #include "replication/protocol/volume_markers.h"
+#include "replication/record/replica_report.h"
+#include "replication/record/stored_record.h"
 
 namespace remora {
 namespace {

@@ -10,7 +10,7 @@
 #include "node/cluster_id_watcher.h"
 #include "node/erase_check.h"
 #include "replication/protocol/host_context.h"
-#include "replication/protocol/stored_record.h"
+#include "replication/record/stored_record.h"
 
 namespace remora {
 namespace {

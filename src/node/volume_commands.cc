@@ -6,8 +6,9 @@
 #include "node/owner_probe.h"
 #include "proto/attachments.pb.h"
 #include "replication/attachment/store_choice.h"
-#include "replication/owner/record_changes.h"
 #include "replication/protocol/command_deadline.h"
+#include "replication/record/ownership_state.h"
+#include "replication/record/record_changes.h"
 
 namespace remora {
 namespace {
@@ -20,7 +21,7 @@ absl::Status make_released_error(const HostContext& host, const proto::VolumeRec
 absl::Status check_migration(const HostContext& host, const proto::HostMigrationRequest& request,
                              const proto::VolumeRecord& record) {
   REMORA_RETURN_IF_ERROR(check_command_is_current(host, request, record));
-  if (!record.has_attachment() || record.attachment().is_internal()) {
+  if (!has_guest(record)) {
     return absl::FailedPreconditionError(fmt::format("volume {} is not attached", record.name()));
   }
   if (record.attachment().transfer_id() != 0) {

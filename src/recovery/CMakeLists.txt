@@ -1,1 +1,1 @@
-remora_library(recovery DEPENDS remora_owner TEST_DEPENDS remora_sim_io)
+remora_library(recovery DEPENDS remora_protocol TEST_DEPENDS remora_sim_io)

@@ -11,7 +11,7 @@
 #include "recovery/survey_scope.h"
 #include "recovery/volume_deletions.h"
 #include "recovery/volume_remains.h"
-#include "replication/owner/record_changes.h"
+#include "replication/record/record_changes.h"
 
 namespace remora::recovery {
 namespace {

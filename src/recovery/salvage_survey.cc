@@ -7,9 +7,9 @@
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
-#include "replication/owner/record_changes.h"
-#include "replication/owner/stream_end.h"
 #include "replication/protocol/wire.h"
+#include "replication/record/record_changes.h"
+#include "replication/record/stream_end.h"
 
 namespace remora::recovery {
 namespace {

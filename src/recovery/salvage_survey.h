@@ -7,7 +7,7 @@
 
 #include "proto/backup.pb.h"
 #include "proto/peer.pb.h"
-#include "replication/protocol/replica_report.h"
+#include "replication/record/replica_report.h"
 
 namespace remora::recovery {
 

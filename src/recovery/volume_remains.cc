@@ -5,8 +5,9 @@
 #include "base/check.h"
 #include "metadata/generation.h"
 #include "metadata/volume_records.h"
-#include "replication/owner/record_changes.h"
-#include "replication/protocol/stored_record.h"
+#include "replication/record/ownership_state.h"
+#include "replication/record/record_changes.h"
+#include "replication/record/stored_record.h"
 
 namespace remora::recovery {
 namespace {
@@ -21,8 +22,7 @@ std::string get_rename_suffix(const proto::VolumeRecord& record) {
 // Members are not told of a detach, but they have its release.
 void apply_committed_detach(proto::VolumeRecord& record, const proto::Inventory::Replica& state) {
   const proto::Release& release = state.release();
-  if (record.has_attachment() && record.epoch() == record.opened_epoch() &&
-      release.epoch() == record.epoch() && release.successor_id() == 0 &&
+  if (has_open_epoch(record) && release.epoch() == record.epoch() && release.successor_id() == 0 &&
       release.sequence() <= state.commit_point()) {
     record_detach(record, Sequence(release.sequence()), /*needs_repair=*/true);
   }

@@ -229,7 +229,7 @@ void AttachmentCommands::detach_with_retries(const proto::VolumeRecord& record,
     if (result.ok()) return done(std::move(result));
     auto retry = [=, this,
                   done = std::move(done)](const absl::StatusOr<VersionedVolume>& volume) mutable {
-      if (volume.ok() && get_ownership_state(volume->record) == OwnershipState::kDetached)
+      if (volume.ok() && is_detached_from_guests(volume->record))
         return done(proto::DetachVolumeResponse());
       if (!volume.ok() || !deadline.check().ok()) return done(result);
       if (volume->record.attachment().id() != record.attachment().id()) return done(result);

@@ -15,10 +15,6 @@ struct Query {
   bool is_about_domain = false;
 };
 
-bool has_running_takeover(const proto::VolumeRecord& record) {
-  return record.has_attachment() && record.opened_epoch() < record.epoch();
-}
-
 bool is_never_attached(const proto::VolumeRecord& record) {
   // Only in these cases can a write follow `last_end`.
   if (has_guest(record) || has_running_takeover(record) || record.has_missing_proof()) return false;
@@ -39,7 +35,7 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
   if (!has_guest(record)) return done(*result);
   std::vector<Query> queries{{&record.attachment(), result->mutable_owner()}};
   // The successor of an abort is the source, which the predecessor names too.
-  if (record.has_successor() && !record.successor().is_abort()) {
+  if (get_migration_state(record) == MigrationState::kPrepared) {
     queries.push_back({&record.successor().attachment(), result->mutable_destination()});
   }
   if (record.has_predecessor()) {
@@ -103,7 +99,7 @@ void check_destination_has_no_domain(Context context, const proto::VolumeRecord&
 
 void check_abort_affects_no_domain(Context context, const proto::VolumeRecord& record,
                                    StatusCallback done) {
-  if (get_ownership_state(record) != OwnershipState::kMigrated || !record.attachment().has_vm())
+  if (get_migration_state(record) != MigrationState::kMigrated || !record.attachment().has_vm())
     return check_destination_has_no_domain(context, record, std::move(done));
   const absl::Status refusal = absl::FailedPreconditionError(
       fmt::format("volume '{}' has migrated to host '{}', which may still run the libvirt domain "

@@ -13,6 +13,39 @@ namespace {
 
 using enum OwnershipAction;
 
+enum class DecisionRow : uint8_t {
+  kDetached,  // No guest can write. There may be an internal attachment.
+  kFencing,   // An internal attachment does not serve yet, so a displaced guest may.
+  kAttached,
+  kPrepared,
+  kMigrated,
+};
+
+DecisionRow get_decision_row(const proto::VolumeRecord& record) {
+  switch (get_ownership_state(record)) {
+    case OwnershipState::kDetached:
+      return DecisionRow::kDetached;
+    case OwnershipState::kInternalTakeover:
+      return DecisionRow::kFencing;
+    case OwnershipState::kInternalOwner:
+      return record.unfenced_hosts().empty() ? DecisionRow::kDetached : DecisionRow::kFencing;
+    case OwnershipState::kGuestTakeover:
+    case OwnershipState::kGuestOwner:
+    case OwnershipState::kDeputyTakeover:
+    case OwnershipState::kDeputyOwner:
+      break;
+  }
+  switch (get_migration_state(record)) {
+    case MigrationState::kPrepared:
+      return DecisionRow::kPrepared;
+    case MigrationState::kMigrated:
+      return DecisionRow::kMigrated;
+    case MigrationState::kNone:
+      break;
+  }
+  return DecisionRow::kAttached;
+}
+
 using Decision = std::variant<OwnershipAction, const char*>;  // An action, or why there is none.
 constexpr const char* kNoGuest = "is not attached";
 constexpr const char* kNoMigration = "has no migration to abort";
@@ -40,8 +73,7 @@ absl::Status check_no_running_vm(const proto::VolumeRecord& record) {
 // `host` may use the volume, although the record names another host's guest.
 absl::StatusOr<OwnershipAction> choose_fence_beside_guest(const proto::VolumeRecord& record,
                                                           const std::string& host) {
-  if (record.opened_epoch() < record.epoch() ||
-      std::ranges::count(record.unfenced_hosts(), host) != 0) {
+  if (has_running_takeover(record) || std::ranges::count(record.unfenced_hosts(), host) != 0) {
     return absl::FailedPreconditionError(fmt::format(
         "host '{}' may use volume '{}' until host '{}' has taken it over; repeat the command then",
         host, record.name(), metadata::get_owner(record).host()));
@@ -51,20 +83,13 @@ absl::StatusOr<OwnershipAction> choose_fence_beside_guest(const proto::VolumeRec
 
 }  // namespace
 
-OwnershipState get_ownership_state(const proto::VolumeRecord& record) {
-  using enum OwnershipState;
-  if (!has_guest(record)) {
-    const bool is_fenced =
-        record.opened_epoch() == record.epoch() && record.unfenced_hosts().empty();
-    return record.has_attachment() && !is_fenced ? kFencing : kDetached;
-  }
-  if (record.has_successor() && !record.successor().is_abort()) return kPrepared;
-  return record.has_predecessor() ? kMigrated : kAttached;
+bool is_detached_from_guests(const proto::VolumeRecord& record) {
+  return get_decision_row(record) == DecisionRow::kDetached;
 }
 
 absl::StatusOr<OwnershipAction> choose_action(OwnershipCommand command,
                                               const proto::VolumeRecord& record) {
-  const auto& row = kDecisions.at(static_cast<size_t>(get_ownership_state(record)));
+  const auto& row = kDecisions.at(static_cast<size_t>(get_decision_row(record)));
   const Decision& decision = row.at(static_cast<size_t>(command));
   if (const auto* action = std::get_if<OwnershipAction>(&decision)) return *action;
   return absl::FailedPreconditionError(

@@ -5,16 +5,9 @@
 
 #include "placement/state/host_view.h"
 #include "proto/admin.pb.h"
+#include "replication/record/ownership_state.h"
 
 namespace remora::placement {
-
-enum class OwnershipState : uint8_t {
-  kDetached,  // No guest can write. There may be an internal attachment.
-  kFencing,   // An internal attachment does not serve yet, so a displaced guest may.
-  kAttached,
-  kPrepared,  // Attached, with a successor that is not an abort.
-  kMigrated,  // Attached by a migration, whose source the record still names.
-};
 
 // An attach is not listed: it goes to its host in every state.
 enum class OwnershipCommand : uint8_t { kDetach, kForcedDetach, kPrepare, kMigrate, kAbort };
@@ -29,7 +22,8 @@ enum class OwnershipAction : uint8_t {
   kReturnToSource,
 };
 
-OwnershipState get_ownership_state(const proto::VolumeRecord& record);
+// True if the record names no guest, and no displaced guest can still use the volume.
+bool is_detached_from_guests(const proto::VolumeRecord& record);
 // Fails with kFailedPrecondition if `command` does not apply to the state of `record`.
 absl::StatusOr<OwnershipAction> choose_action(OwnershipCommand command,
                                               const proto::VolumeRecord& record);

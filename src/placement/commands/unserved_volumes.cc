@@ -10,6 +10,7 @@
 #include "placement/commands/volume_sources.h"
 #include "placement/state/continuation.h"
 #include "proto/peer.pb.h"
+#include "replication/record/record_changes.h"
 
 namespace remora::placement {
 namespace {
@@ -21,12 +22,8 @@ using Reports = std::map<std::string, absl::StatusOr<proto::HostReport>>;  // By
 bool may_have_guest(const proto::VolumeRecord& record) {
   // No sealed host acts on an unproven record, and the claim that ends that state changes it.
   if (record.has_missing_proof()) return false;
-  const bool is_epoch_closed =
-      record.opened_epoch() == 0 ||
-      std::ranges::count(record.ends(), record.opened_epoch(), &proto::EpochEnd::epoch) != 0;
-  const bool is_fencing =
-      record.opened_epoch() < record.epoch() && !record.unfenced_hosts().empty();
-  return !is_epoch_closed && (has_guest(record) || is_fencing);
+  const bool is_fencing = has_running_takeover(record) && !record.unfenced_hosts().empty();
+  return !is_opened_epoch_closed(record) && (has_guest(record) || is_fencing);
 }
 
 class Survey {

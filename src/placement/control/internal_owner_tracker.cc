@@ -20,8 +20,7 @@ bool is_owner_isolated(const VolumeLayout& layout) {
 // True if the owner's next step is a swap of the record that it starts by itself.
 bool is_swap_expected(const VolumeLayout& layout) {
   const proto::VolumeRecord& record = layout.get_record();
-  if (record.opened_epoch() < record.epoch())
-    return !layout.is_takeover_waiting() && !layout.is_stalled();
+  if (has_running_takeover(record)) return !layout.is_takeover_waiting() && !layout.is_stalled();
   return std::ranges::any_of(layout.get_members(), [](const MemberView& member) {
     return member.is_incoming() && member.is_reported_complete;
   });

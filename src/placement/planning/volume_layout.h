@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "placement/planning/copy_admission.h"
+#include "replication/record/ownership_state.h"
 
 namespace remora::placement {
 
@@ -143,10 +144,6 @@ class VolumeLayout {
   MemberHistory history_;
   std::vector<MemberView> members_;
 };
-
-inline bool has_guest(const proto::VolumeRecord& record) {
-  return record.has_attachment() && !record.attachment().is_internal();
-}
 
 using AttemptCounts = std::map<std::string, uint64_t>;  // By host.
 

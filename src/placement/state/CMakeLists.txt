@@ -1,3 +1,3 @@
 remora_library(placement_state DEPENDS absl::btree absl::flat_hash_map absl::function_ref
-                                       remora_metadata remora_rpc
+                                       remora_record remora_rpc
                TEST_DEPENDS remora_sim_io)

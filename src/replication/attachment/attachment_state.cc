@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "replication/owner/record_changes.h"
+#include "replication/record/record_changes.h"
 
 namespace remora {
 

@@ -4,8 +4,8 @@
 #include <bit>
 
 #include "proto/conversions.h"
-#include "replication/protocol/replica_report.h"
 #include "replication/protocol/wire.h"
+#include "replication/record/replica_report.h"
 
 namespace remora {
 

@@ -7,8 +7,8 @@
 #include "base/status_macros.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
-#include "replication/protocol/replica_report.h"
 #include "replication/protocol/wire.h"
+#include "replication/record/replica_report.h"
 
 namespace remora {
 namespace {

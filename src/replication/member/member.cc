@@ -7,7 +7,7 @@
 
 #include "proto/conversions.h"
 #include "replication/member/store_load.h"
-#include "replication/protocol/stored_record.h"
+#include "replication/record/stored_record.h"
 
 namespace remora {
 namespace {

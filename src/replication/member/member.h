@@ -5,8 +5,8 @@
 #include "replication/member/fill_target.h"
 #include "replication/member/sharing_detector.h"
 #include "replication/protocol/latency_meter.h"
-#include "replication/protocol/replica_report.h"
 #include "replication/protocol/wire.h"
+#include "replication/record/replica_report.h"
 
 namespace remora {
 

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/generation.h"
-#include "replication/protocol/stored_record.h"
 #include "replication/protocol/volume_markers.h"
+#include "replication/record/stored_record.h"
 
 namespace remora {
 namespace {

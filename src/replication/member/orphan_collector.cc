@@ -7,8 +7,8 @@
 #include "metadata/generation.h"
 #include "metadata/keys.h"
 #include "metadata/read_transaction.h"
-#include "replication/protocol/replica_report.h"
-#include "replication/protocol/stored_record.h"
+#include "replication/record/replica_report.h"
+#include "replication/record/stored_record.h"
 
 namespace remora {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "base/check.h"
 #include "base/status_macros.h"
-#include "replication/owner/record_changes.h"
 #include "replication/protocol/command_deadline.h"
+#include "replication/record/record_changes.h"
 
 namespace remora {
 namespace {

@@ -9,8 +9,8 @@
 #include "metadata/volume_records.h"
 #include "replication/protocol/host_context.h"
 #include "replication/protocol/latency_meter.h"
-#include "replication/protocol/replica_report.h"
 #include "replication/protocol/wire.h"
+#include "replication/record/replica_report.h"
 
 namespace remora {
 

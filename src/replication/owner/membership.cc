@@ -1,6 +1,6 @@
 #include "replication/owner/membership.h"
 
-#include "replication/owner/record_changes.h"
+#include "replication/record/record_changes.h"
 
 namespace remora {
 namespace {

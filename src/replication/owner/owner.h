@@ -7,8 +7,8 @@
 #include "replication/owner/member_exclusion.h"
 #include "replication/owner/membership.h"
 #include "replication/owner/read_router.h"
-#include "replication/owner/record_changes.h"
 #include "replication/owner/takeover.h"
+#include "replication/record/record_changes.h"
 
 namespace remora {
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "metadata/host_stores.h"
-#include "replication/owner/record_changes.h"
+#include "replication/record/record_changes.h"
 
 namespace remora {
 namespace {

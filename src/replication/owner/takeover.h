@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "replication/owner/stream_end.h"
 #include "replication/owner/write_stream.h"
+#include "replication/record/stream_end.h"
 
 namespace remora {
 

@@ -1,1 +1,1 @@
-remora_library(protocol DEPENDS remora_metadata remora_rpc remora_store TEST_DEPENDS remora_sim_io)
+remora_library(protocol DEPENDS remora_record remora_rpc remora_store TEST_DEPENDS remora_sim_io)

@@ -1,4 +1,4 @@
-#include "replication/owner/record_changes.h"
+#include "replication/record/record_changes.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "replication/protocol/stored_record.h"
+#include "replication/record/stored_record.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replication/protocol/replica_report.h"
+#include "replication/record/replica_report.h"
 
 #include "base/status_macros.h"
 #include "proto/conversions.h"

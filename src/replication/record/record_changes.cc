@@ -1,10 +1,11 @@
-#include "replication/owner/record_changes.h"
+#include "replication/record/record_changes.h"
 
 #include <algorithm>
 
 #include "base/status_macros.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
+#include "replication/record/ownership_state.h"
 
 namespace remora {
 namespace {
@@ -34,7 +35,7 @@ uint64_t get_claim_epoch(const proto::VolumeRecord& record) {
 }
 
 absl::Status claim_as_deputy(proto::VolumeRecord& record, const proto::Attachment& deputy) {
-  if (!record.has_attachment() || record.attachment().is_internal()) {
+  if (!has_guest(record)) {
     return absl::AbortedError(fmt::format("volume {} has no guest", record.name()));
   }
   *record.mutable_deputy() = deputy;
@@ -49,8 +50,7 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
         return absl::AbortedError(fmt::format("volume {} is no longer attached to host {}",
                                               record.name(), attachment.host()));
       }
-    } else if (kind == ClaimKind::kAttach && record.has_attachment() &&
-               !record.attachment().is_internal()) {
+    } else if (kind == ClaimKind::kAttach && has_guest(record)) {
       return absl::FailedPreconditionError(
           fmt::format("volume {} is attached to host {}; use --force to fence that host",
                       record.name(), record.attachment().host()));

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "proto/records.pb.h"
-#include "replication/protocol/replica_report.h"
+#include "replication/record/replica_report.h"
 
 namespace remora {
 

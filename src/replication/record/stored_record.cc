@@ -1,14 +1,12 @@
-#include "replication/protocol/stored_record.h"
+#include "replication/record/stored_record.h"
 
 #include <algorithm>
 #include <tuple>
 
+#include "replication/record/ownership_state.h"
+
 namespace remora {
 namespace {
-
-bool is_claim(const proto::VolumeRecord& record) {
-  return record.has_attachment() && record.opened_epoch() < record.epoch();
-}
 
 // A successor opens its epoch before etcd shows it, so a claim may still name the source's.
 bool does_claim_follow(const proto::VolumeRecord& claim, const proto::VolumeRecord& record) {
@@ -18,7 +16,7 @@ bool does_claim_follow(const proto::VolumeRecord& claim, const proto::VolumeReco
 }
 
 void keep_latest_claim(const proto::VolumeRecord& record, proto::VersionedRecord& merged) {
-  if (is_claim(record) && does_claim_follow(record, merged.record()) &&
+  if (has_running_takeover(record) && does_claim_follow(record, merged.record()) &&
       record.epoch() > std::max(merged.record().epoch(), merged.claim().epoch())) {
     *merged.mutable_claim() = record;
   }
@@ -38,7 +36,7 @@ bool raise_commit_epoch(proto::VersionedRecord& stored, Epoch epoch) {
 bool is_newer_record(const proto::VersionedRecord& first, const proto::VersionedRecord& second) {
   const auto get_rank = [](const proto::VersionedRecord& copy) {
     const proto::VolumeRecord& record = copy.record();
-    const bool is_open = record.opened_epoch() != 0 && !is_claim(record);
+    const bool is_open = record.opened_epoch() != 0 && !has_running_takeover(record);
     return std::tuple(record.opened_epoch(), is_open, copy.revision());
   };
   return get_rank(first) > get_rank(second);

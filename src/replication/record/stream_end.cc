@@ -1,4 +1,4 @@
-#include "replication/owner/stream_end.h"
+#include "replication/record/stream_end.h"
 
 #include <algorithm>
 
