@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(remora VERSION 0.4.1 LANGUAGES CXX)
+project(remora VERSION 0.5.0 LANGUAGES CXX)
 
 include(cmake/compiler.cmake)
 include(cmake/static_libraries.cmake)

@@ -6,5 +6,6 @@
 | 0.2.0 | `a8bd6db` |
 | 0.3.0 | `73835c8` |
 | 0.4.0 | `ee7859a` |
+| 0.4.1 | `fafb015` |
 
-The upgrade test starts from `0203682`, the last released build with wire format 1, and from 0.4.0.
+The upgrade test starts from 0.4.1, the last release with wire format 2.

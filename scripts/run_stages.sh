@@ -65,15 +65,10 @@ run_qemu_stage() {
 }
 
 run_upgrade_stage() {
-  # journal/release-commits.md lists these.
-  local previous_format_commit=0203682 same_format_commit=ee7859a
-  build_release "$previous_format_commit"
-  build_release "$same_format_commit"
-  export REMORA_PREVIOUS_PROGRAM="$PWD/build/releases/$previous_format_commit/build/release/remora"
-  export REMORA_COMPATIBLE_PROGRAM="$PWD/build/releases/$same_format_commit/build/release/remora"
-  run_pytest release tests/integration/test_{upgrade,compatible_*}.py
-  scripts/build_guest.sh
-  run_pytest release tests/qemu/test_known_issues.py -k previous_release
+  local commit=fafb015 # Release 0.4.1; see journal/release-commits.md.
+  build_release "$commit"
+  export REMORA_PREVIOUS_PROGRAM="$PWD/build/releases/$commit/build/release/remora"
+  run_pytest release tests/integration/test_upgrade.py
 }
 
 run_simulator_stage() {

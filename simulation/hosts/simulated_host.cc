@@ -78,6 +78,8 @@ void SimulatedHost::add_handlers() {
                         responder.reply(last);
                       });
   server_.add_handler(rpc::kInspectReplica, [this](const auto& request, rpc::Responder responder) {
+    // The model stores no record on a member, so it confirms each change at once.
+    if (request.required_revision() != 0) return responder.reply();
     const auto response = inspect_replica(data_, ReplicaId(request.replica().replica_id()));
     response.ok() ? responder.reply(*response) : responder.fail(response.status());
   });

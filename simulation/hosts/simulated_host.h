@@ -43,7 +43,7 @@ class SimulatedHost {
   std::vector<std::string> list_guests() const;
   // Lets `filter`, unless it is null, change each report: for states that the model lacks.
   void set_report_filter(ReportFilter filter) { report_filter_ = std::move(filter); }
-  // Like a host of version 0.4.0, it then tells no leader of a later one.
+  // The host then tells no leader of a later one, as if it had just restarted.
   void ignore_leader_revisions() { remembers_leader_ = false; }
 
  private:

@@ -125,7 +125,6 @@ TEST_F(LeaderPartitionTest, HostsThatAreDownCauseNoLeaderChange) {
   EXPECT_EQ(leader_change_count, 0);
 }
 
-// A standby of version 0.4.0 makes no offer either.
 TEST_F(LeaderPartitionTest, LeaderWithoutAnOfferKeepsLeading) {
   for (const auto& [name, host] : hosts) fabric.block_link("placement0", name);
   scheduler.run_for(60s);

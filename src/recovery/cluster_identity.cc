@@ -49,13 +49,6 @@ void add_stores(const std::string& host, const proto::Inventory& inventory,
     }
     sources.push_back(std::move(source));
   }
-  if (!inventory.stores().empty()) return;
-  // A host of version 0.4.0 does not say which store holds a replica.
-  Source source{.name = "host " + host,
-                .ids = {inventory.store_ids().begin(), inventory.store_ids().end()},
-                .has_volumes = !inventory.replicas().empty()};
-  for (const auto& replica : inventory.replicas()) source.ids.push_back(replica.volume_id());
-  sources.push_back(std::move(source));
 }
 
 // Erases the sources that are related to `reference`, also indirectly, and returns their ids.

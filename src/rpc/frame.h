@@ -14,7 +14,7 @@
 
 namespace remora::rpc {
 
-inline constexpr uint8_t kFormatVersion = 2;
+inline constexpr uint8_t kFormatVersion = 3;
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 inline constexpr uint16_t kKeepaliveMethodId = 0;
 inline constexpr uint16_t kRouteMethodId = 0xFFFE;  // Its body is a Route. It gets no answer.

@@ -15,8 +15,8 @@ using testing::HasSubstr;
 // The example in docs/wire-format.md.
 std::string get_example_frame() {
   return absl::HexStringToBytes(
-             "02010200"
-             "47ab24bd"
+             "03010200"
+             "7320311f"
              "0700000000000000"
              "0400000004000000") +
          "bodydata";
@@ -63,7 +63,7 @@ TEST(FrameTest, ErrorsNameTheCause) {
     encoded[offset_bytes] = value;
     return get_parse_status(encoded).ToString();
   };
-  EXPECT_THAT(corrupt_byte(0, 9), HasSubstr("format_version=9, expected 2"));
+  EXPECT_THAT(corrupt_byte(0, 9), HasSubstr("format_version=9, expected 3"));
   EXPECT_THAT(corrupt_byte(23, 1), HasSubstr("frame_bytes=16777248 exceeds the limit of 16777216"));
   EXPECT_THAT(corrupt_byte(24, 'x'), HasSubstr("frame has checksum="));
 }

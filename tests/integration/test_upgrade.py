@@ -1,4 +1,4 @@
-"""Upgrades of a loaded cluster from earlier releases. See "Upgrade test" in CONTRIBUTING.md."""
+"""Upgrades of a loaded cluster from the last release. See "Upgrade test" in CONTRIBUTING.md."""
 
 import os
 import shutil
@@ -11,19 +11,15 @@ import pytest
 
 from bench.commands import Guest, run_interactive_loads
 from tests.integration.conftest import format_cluster_options
-from tests.integration.test_libvirt_hook import Domain
 from tests.integration.test_nbd_unfinished_writes import (read_overwritten_sector_after_reload,
                                                           read_zeroed_sector_after_reload)
-from tests.integration.test_patch_cycles import MIGRATE_SCRIPT, run_cycle
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
-from tests.support.deployment import create_deployment, start_cluster
 from tests.support.guest import create_filled_guest
 from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 PREVIOUS_PROGRAM = os.environ.get("REMORA_PREVIOUS_PROGRAM")
-COMPATIBLE_PROGRAM = os.environ.get("REMORA_COMPATIBLE_PROGRAM")
 REFUSAL_MESSAGE = "incompatible version of remora"
 HOSTS = [f"host{index}" for index in range(5)]
 
@@ -36,11 +32,11 @@ def install_program(program, directory):
 
 
 @pytest.fixture
-def cluster(old_program, request):
-    if not old_program:
-        pytest.skip("the `upgrade` stage builds the earlier releases")
+def cluster(request):
+    if not PREVIOUS_PROGRAM:
+        pytest.skip("the `upgrade` stage builds the previous release")
     with tempfile.TemporaryDirectory(prefix="remora-test-") as directory:
-        install_program(Path(old_program), Path(directory))
+        install_program(Path(PREVIOUS_PROGRAM), Path(directory))
         previous_cluster = Cluster(Path(directory, "cluster"), Path(directory, "remora"))
         previous_cluster.start(format_cluster_options(request))
         yield previous_cluster
@@ -95,26 +91,6 @@ def switch_one_host_late(cluster):
     cluster.restart("host0")
 
 
-def switch_one_at_a_time(cluster, names):
-    """After each restart, a volume migrates between the first and the last host in both ways."""
-    guest = create_filled_guest(cluster, name="mobile")
-    for name in names:
-        cluster.restart(name)
-        wait_until(lambda: cluster.run("status"), lambda status: status["health"] == "ok")
-        guest.connect(guest.volume.prepare_migration(HOSTS[-1]))
-        guest.write()
-        guest.connect(guest.volume.migrate(HOSTS[0]))
-        guest.check_content()
-
-
-def switch_hosts_first(cluster):
-    switch_one_at_a_time(cluster, [*HOSTS, "placement"])
-
-
-def switch_placement_first(cluster):
-    switch_one_at_a_time(cluster, ["placement", *reversed(HOSTS)])
-
-
 @contextmanager
 def run_checked_loads(cluster, state_directory):
     """Loads a volume through each frontend on two hosts. No connection may close."""
@@ -137,11 +113,8 @@ def run_checked_loads(cluster, state_directory):
         guest.verify()
 
 
-@pytest.mark.parametrize("old_program, switch_daemons", [
-    *((PREVIOUS_PROGRAM, switch) for switch in (switch_by_restart, switch_by_reload,
-                                                switch_one_host_early, switch_one_host_late)),
-    (COMPATIBLE_PROGRAM, switch_hosts_first), (COMPATIBLE_PROGRAM, switch_placement_first)],
-    ids=lambda value: getattr(value, "__name__", "old"))
+@pytest.mark.parametrize("switch_daemons", [switch_by_restart, switch_by_reload,
+                                            switch_one_host_early, switch_one_host_late])
 def test_guests_stay_connected_and_no_request_fails(cluster, tmp_path, switch_daemons):
     guest = create_filled_guest(cluster)
     with run_checked_loads(cluster, tmp_path):
@@ -156,7 +129,6 @@ def test_guests_stay_connected_and_no_request_fails(cluster, tmp_path, switch_da
 
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
-@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
 def test_upgrade_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
     install_current_program(cluster)
     data = read_zeroed_sector_after_reload(cluster)
@@ -165,64 +137,8 @@ def test_upgrade_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
 
 
 @pytest.mark.cluster(nodes=3)
-@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
 def test_upgrade_repeats_a_write_ahead_of_those_that_exhaust_the_budget(cluster):
     install_current_program(cluster)
     data = read_overwritten_sector_after_reload(cluster)
     with expect_bug("L65", is_deterministic=False):
         assert data == b"z" * 512
-
-
-@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
-@pytest.mark.parametrize("option", ["", "--drain"])
-def test_patch_cycle_releases_the_host_whose_patch_upgrades_the_leader(cluster, option):
-    """G51"""
-    volume = create_filled_guest(cluster, MIB).volume
-    install_current_program(cluster)
-    run_cycle(cluster, f"host0 {option} --timeout {TIMEOUT_S}",
-              MIGRATE_SCRIPT + "remora dev restart placement host0")
-    host = cluster.get_host("host0")
-    assert (host["maintenance"], host["is_draining"]) == (None, False)
-    assert (volume.get_status()["owner"] == "host0") == (option == "")
-
-
-@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
-def test_patch_cycle_releases_the_grant_of_a_temporary_leader_of_the_previous_release(cluster):
-    """G51"""
-    volume = create_filled_guest(cluster, MIB).volume
-    install_current_program(cluster)
-    cluster.restart("placement")
-    run_cycle(cluster, f"host0 --timeout {TIMEOUT_S}", f"""({MIGRATE_SCRIPT}) || exit
-        directory={BUILD_DIRECTORY}
-        [ "$1 $2" = "migrate host0" ] && directory={Path(COMPATIBLE_PROGRAM).parent}
-        $directory/remora dev restart placement --cluster {cluster.directory}""")
-    assert cluster.read_log("placement").count("starting remora 0.4.0") == 2
-    assert cluster.get_host("host0")["maintenance"] is None
-    assert volume.get_status()["owner"] == "host0"
-
-
-@pytest.mark.parametrize("old_program", [COMPATIBLE_PROGRAM], ids=["old"])
-def test_owner_of_the_previous_release_blocks_no_grant(cluster):
-    """W72"""
-    volume = create_filled_guest(cluster, MIB).volume
-    install_current_program(cluster)
-    cluster.restart("placement")
-    cluster.run(f"host maintenance {volume.get_remote_hosts()[0]} --timeout {TIMEOUT_S}")
-
-
-@pytest.mark.skipif(not COMPATIBLE_PROGRAM, reason="the `upgrade` stage builds the release")
-def test_domain_from_the_previous_release_starts_again():
-    """W73"""
-    with create_deployment() as deployment:
-        start_cluster(deployment)
-        deployment.kill("host0")
-        deployment.start("host0", [COMPATIBLE_PROGRAM, "node", "--config",
-                                   deployment.get_machine("host0").directory / "node.toml"])
-        deployment.wait_until_up("host0")
-        volume = Volume(deployment.administrator, "data", MIB)
-        source = Domain(deployment, "host0", ["data"]).start()
-        domain = Domain(deployment, "host1", ["data"]).receive_migration()
-        source.stop()
-        domain.stop()
-        assert volume.get_status()["owner"] is None
-        domain.start().write_all()

@@ -5,7 +5,6 @@ import signal
 
 import pytest
 
-from tests.integration.test_compatible_destination import start_compatible_daemon
 from tests.qemu import test_libvirt
 from tests.qemu.disks import write_block
 from tests.qemu.keeper import kill_daemon_and_keeper
@@ -64,14 +63,6 @@ def test_fenced_domain_without_metadata_is_not_restored_over_newer_data(site):
         site.source.run_domain_command("start")
         site.volumes[0].run("detach", "--force")
         site.source.run_domain_command("managedsave")
-    check_restore_fails_after_a_write(site)
-
-
-@needs_libvirt
-@pytest.mark.parametrize("frontend", ["nbd"])
-def test_domain_is_not_restored_over_a_write_of_the_previous_release(site):
-    start_compatible_daemon(site.deployment, "host2")
-    site.source.run_domain_command("managedsave")
     check_restore_fails_after_a_write(site)
 
 

@@ -151,8 +151,7 @@ CommandResult fence_host(PlacementClient& client, const HostArguments& arguments
   proto::NamedHostRequest request;
   request.set_host(host.name());
   const absl::Status status = client.call_idempotent(rpc::kCheckFence, request).status();
-  // Release 0.4.0 has no unproven volumes.
-  if (status.ok() || absl::IsUnimplemented(status)) return output;
+  if (status.ok()) return output;
   output.status = {status.code(), fmt::format("host '{}' may not be fenced: {}", host.name(),
                                               std::string(status.message()))};
   return output;

@@ -42,7 +42,6 @@ absl::StatusOr<AttachmentIds> read_previous_writer_ids(
   for (const auto& [volume, id] : attachment_ids) {
     const auto attachments = list_attachments(client, volume);
     if (!attachments.ok() && !absl::IsNotFound(attachments.status())) return attachments.status();
-    if (attachments.ok() && !attachments->has_last_writer_id()) continue;
     if (attachments.ok() &&
         (attachments->has_running_takeover() || attachments->destination().attachment_id() == id)) {
       return absl::UnavailableError(fmt::format("volume {} is changing its owner", volume));
@@ -62,7 +61,7 @@ absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::strin
   if (!domain.attachment_ids.contains(volume) || owner.attachment_id() == 0)
     return absl::OkStatus();
   const uint64_t id = domain.attachment_ids.at(volume);
-  // Right after a migration, and on a host of 0.4.0, the metadata still names the source.
+  // Right after a migration, the metadata still names the source.
   if (id == owner.attachment_id() ||
       (id == attachments.source().attachment_id() && !may_have_vm(attachments.source()))) {
     return absl::OkStatus();
@@ -70,7 +69,7 @@ absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::strin
   return absl::FailedPreconditionError(
       fmt::format("volume {} is attached to host {}, and the metadata of domain {} has another "
                   "attachment_id={:#x}. "
-                  "If that instance runs on that host, upgrade remora and run remora-activate "
+                  "If that instance runs on that host, run remora-activate "
                   "there; otherwise it was fenced, so destroy it",
                   volume, owner.host(), domain.name, id));
 }
@@ -109,8 +108,7 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
                     volume, domain.name));
   }
   const uint64_t writer_id = attachments.last_writer_id();
-  if (!attachments.has_last_writer_id() || writer_id == id ||
-      get_last_write_id(attachments) == domain.previous_writer_ids.at(volume)) {
+  if (writer_id == id || get_last_write_id(attachments) == domain.previous_writer_ids.at(volume)) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(fmt::format(

@@ -5,7 +5,7 @@
 namespace remora::cli {
 namespace {
 
-// L54. A host of 0.4.0 reports its connection count, and no domain.
+// The two queries of a host can fail independently.
 TEST(DomainMetadataTest, SenderIsCheckedIfTheOwnerReportsNoDomain) {
   proto::VolumeAttachments attachments;
   auto& owner = *attachments.mutable_owner();

@@ -17,8 +17,8 @@ bool has_vm(const Entry& entry) {
 
 }  // namespace
 
-bool is_attachment(const Entry& entry, const std::string& host, uint64_t attachment_id) {
-  return entry.attachment_id() != 0 ? entry.attachment_id() == attachment_id : entry.host() == host;
+bool is_attachment(const Entry& entry, uint64_t attachment_id) {
+  return attachment_id != 0 && entry.attachment_id() == attachment_id;
 }
 
 bool may_have_vm(const Entry& entry) {
@@ -49,13 +49,7 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
                                                           const std::string& volume) {
   proto::NamedVolumeRequest request;
   request.set_name(volume);
-  REMORA_ASSIGN_OR_RETURN(auto attachments, client.call_idempotent(rpc::kListAttachments, request));
-  if (attachments.has_last_writer_id()) return attachments;
-  // A placement service of 0.4.0 asks for no domain, so the connection counts decide.
-  if (attachments.has_owner()) attachments.mutable_owner()->mutable_domain();
-  if (attachments.has_destination()) attachments.mutable_destination()->mutable_domain();
-  if (attachments.has_source()) attachments.mutable_source()->mutable_domain();
-  return attachments;
+  return client.call_idempotent(rpc::kListAttachments, request);
 }
 
 absl::Status end_attachment(PlacementClient& client, const std::string& volume,
@@ -132,10 +126,8 @@ void GuestExit::refresh_states(const std::set<std::string>& volumes) {
   run_for_each_volume(cluster_directory_, volumes, refresh_state).IgnoreError();
   for (const std::string& volume : volumes) {
     const auto& attachments = states_.at(volume).attachments;
-    // With a placement service of 0.4.0, only a refused abort shows a write.
     if (attachments.ok() && attachments->owner().host() == host_ &&
-        (attachments->has_last_writer_id() ? attachments->owner().domain().has_written()
-                                           : states_.at(volume).is_return_refused)) {
+        attachments->owner().domain().has_written()) {
       has_written_ = true;
     }
   }
@@ -154,7 +146,7 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
     if (has_vm(local)) return absl::OkStatus();
     if (local.is_for_domain()) state.attachment_id = local.attachment_id();
   }
-  if (!is_attachment(local, host_, state.attachment_id)) return absl::OkStatus();
+  if (!is_attachment(local, state.attachment_id)) return absl::OkStatus();
   if (attempt == Attempt::kDelayed && may_have_vm(local)) {
     if (has_vm(local)) return absl::OkStatus();
     return absl::UnavailableError(fmt::format("host {} does not answer", host_));
@@ -223,29 +215,24 @@ absl::Status GuestExit::return_to_source(PlacementClient& client, const std::str
                                          const Entry& source, const Entry& destination) {
   VolumeState& state = states_.at(volume);
   state.recipient_attachment_id = state.source_attachment_id = source.attachment_id();
-  state.source_host = source.host();
-  absl::Status status = cancel_migration(client, volume, destination.attachment_id());
-  state.is_return_refused = absl::IsFailedPrecondition(status);
-  return status;
+  return cancel_migration(client, volume, destination.attachment_id());
 }
 
 // The host that got the volume may have a stale VM, or may have released the domain meanwhile.
 absl::Status GuestExit::detach_from_unusable_host(PlacementClient& client,
                                                   const std::string& volume) const {
   const VolumeState& state = states_.at(volume);
-  const bool has_stale_source =
-      has_written_ && (state.source_attachment_id != 0 || !state.source_host.empty());
+  const bool has_stale_source = has_written_ && state.source_attachment_id != 0;
   if (state.recipient_attachment_id == 0 && !has_stale_source) return absl::OkStatus();
   REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
   const Entry& owner = attachments.owner();
   if (!attachments.has_owner()) return absl::OkStatus();
   // A resumed source also takes volumes back by itself, and its abort may still be in progress.
-  if (has_stale_source && is_attachment(owner, host_, state.attachment_id)) {
+  if (has_stale_source && is_attachment(owner, state.attachment_id)) {
     return absl::UnavailableError(
         fmt::format("volume {} is still attached to host {}", volume, host_));
   }
-  const bool is_stale =
-      has_stale_source && is_attachment(owner, state.source_host, state.source_attachment_id);
+  const bool is_stale = has_stale_source && is_attachment(owner, state.source_attachment_id);
   const bool is_released = owner.attachment_id() == state.recipient_attachment_id &&
                            !may_have_vm(owner) && !owner.domain().is_claimed() &&
                            !attachments.has_destination();

@@ -16,9 +16,8 @@ namespace remora::cli {
 
 absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& client,
                                                           const std::string& volume);
-// A placement service of 0.4.0 lists no attachment id, so the host then identifies the entry.
-bool is_attachment(const proto::VolumeAttachments::Entry& entry, const std::string& host,
-                   uint64_t attachment_id);
+// False if the entry is absent.
+bool is_attachment(const proto::VolumeAttachments::Entry& entry, uint64_t attachment_id);
 // False if the entry is absent, and true if its host has not answered.
 bool may_have_vm(const proto::VolumeAttachments::Entry& entry);
 // Fails unless the attachment on `host` is prepared, or is the owner.
@@ -78,8 +77,6 @@ class GuestExit {
     uint64_t attachment_id = 0;
     uint64_t source_attachment_id = 0;
     uint64_t recipient_attachment_id = 0;  // This object has tried to pass the volume to it.
-    std::string source_host;               // This object has tried to return the volume to it.
-    bool is_return_refused = false;
   };
 
   void refresh_states(const std::set<std::string>& volumes);

@@ -111,8 +111,7 @@ absl::Status check_saved_domain(const fs::path& cluster_directory, const Libvirt
   const auto check_volume = [&](PlacementClient& client,
                                 const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
-    if (attachments.has_last_writer_id())
-      writers.at(volume) = {attachments.last_writer_id(), domain.attachment_ids.at(volume)};
+    writers.at(volume) = {attachments.last_writer_id(), domain.attachment_ids.at(volume)};
     return check_saved_state_is_current(domain, volume, attachments);
   };
   REMORA_RETURN_IF_ERROR(retry_transient_errors(host, Deadline::clock::now() + start_timeout, [&] {
@@ -127,8 +126,7 @@ absl::Status check_last_writer(PlacementClient& client, const std::string& volum
   if (!writers.contains(volume)) return absl::OkStatus();
   REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
   const uint64_t writer_id = attachments.last_writer_id();
-  if (!attachments.has_last_writer_id() || writers.at(volume).contains(writer_id))
-    return absl::OkStatus();
+  if (writers.at(volume).contains(writer_id)) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("the saved state is older than volume {}: attachment_id={:#x} has written to it "
                   "since the restore began; discard the state, as with `virsh start --force-boot`",
@@ -189,7 +187,7 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
                                  const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
     const uint64_t attachment_id = links.get_attachment_id(volume);
-    if (attachment_id == 0 || !is_attachment(attachments.owner(), host, attachment_id)) {
+    if (attachment_id == 0 || !is_attachment(attachments.owner(), attachment_id)) {
       return absl::FailedPreconditionError(
           fmt::format("domain {} does not have the current attachment of volume {}: it was fenced, "
                       "or is migrating",
@@ -200,8 +198,7 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
         request_attachment(client, rpc::kAttachVolume, volume, host, domain, Deadline()));
     absl::Status status = links.reserve_linked_sockets(volume, attachment);
     // The volume was detached between the two requests, so the second has attached it again.
-    // Without a listed id, it may instead be the attachment of a fenced domain's replacement.
-    if (absl::IsAborted(status) && attachments.owner().attachment_id() != 0) {
+    if (absl::IsAborted(status)) {
       status.Update(end_attachment(client, volume, host,
                                    parse_attachment_id(get_nbd_socket(attachment.nbd_uri()))));
     }
@@ -275,8 +272,7 @@ absl::StatusOr<bool> owns_all_volumes(const fs::path& cluster_directory,
   std::atomic<bool> is_owner = true;
   const auto check_owner = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
-    if (!is_attachment(attachments.owner(), host, links.get_attachment_id(volume)))
-      is_owner = false;
+    if (!is_attachment(attachments.owner(), links.get_attachment_id(volume))) is_owner = false;
     return absl::OkStatus();
   };
   REMORA_RETURN_IF_ERROR(run_for_each_volume(cluster_directory, domain.volumes, check_owner));

@@ -89,7 +89,6 @@ void Orchestrator::load_hosts(StatusCallback done) {
   client_.call_idempotent(rpc::kListHosts, {},
                           [this, done = std::move(done)](const auto& response) mutable {
                             if (!response.ok()) return done(response.status());
-                            leader_records_cycle_ids_ = response->records_cycle_ids();
                             host_statuses_.clear();
                             for (const proto::HostStatus& host : response->hosts())
                               host_statuses_[host.name()] = host;
@@ -145,7 +144,6 @@ absl::Status Orchestrator::start_batch(const proto::MaintenancePlan::Batch& batc
   for (const std::string& host : batch_hosts_) {
     state_.pending_hosts.erase(host);
     state_.started_hosts.insert(host);
-    if (!leader_records_cycle_ids_) state_.hosts_without_cycle_id.insert(host);
     if (state_.drains_hosts && !host_statuses_[host].is_draining()) {
       state_.drained_hosts.insert(host);
     }
@@ -207,26 +205,12 @@ void Orchestrator::start_drain(const std::string& host, StatusCallback done) {
 
 void Orchestrator::maintain_host(const std::string& host, StatusCallback done) {
   std::deque<Step> steps;
-  for (const HostStep step : {&Orchestrator::check_leader_version, &Orchestrator::migrate_guests,
-                              &Orchestrator::await_drain, &Orchestrator::check_leader_version,
-                              &Orchestrator::await_grant, &Orchestrator::check_leader_version,
-                              &Orchestrator::reboot_host, &Orchestrator::end_maintenance}) {
+  for (const HostStep step :
+       {&Orchestrator::migrate_guests, &Orchestrator::await_drain, &Orchestrator::await_grant,
+        &Orchestrator::reboot_host, &Orchestrator::end_maintenance}) {
     steps.emplace_back(std::bind_front(step, this, host));
   }
   run_steps(std::move(steps), std::move(done));
-}
-
-// Runs before and after each request that records a holder, because the leader can change.
-void Orchestrator::check_leader_version(const std::string& host, StatusCallback done) {
-  proto::ListHostsRequest request;
-  request.set_host(host);
-  client_.call_idempotent(rpc::kListHosts, request,
-                          [this, host, done = std::move(done)](const auto& response) mutable {
-                            if (!response.ok() || response->records_cycle_ids())
-                              return done(response.status());
-                            state_.hosts_without_cycle_id.insert(host);
-                            done(environment_.save_state(state_));
-                          });
 }
 
 void Orchestrator::migrate_guests(const std::string& host, StatusCallback done) {

@@ -78,7 +78,6 @@ class Orchestrator {
   void maintain_host(const std::string& host, StatusCallback done);
   void migrate_guests(const std::string& host, StatusCallback done);
   void migrate_remaining_guests(const std::string& host, StatusCallback done);
-  void check_leader_version(const std::string& host, StatusCallback done);
   void await_drain(const std::string& host, StatusCallback done);
   void await_grant(const std::string& host, StatusCallback done);
   void reboot_host(const std::string& host, StatusCallback done);
@@ -106,7 +105,6 @@ class Orchestrator {
   PatchState state_;
   Options options_;
   std::map<std::string, proto::HostStatus> host_statuses_;  // From the last load_hosts().
-  bool leader_records_cycle_ids_ = true;                    // From the last load_hosts().
   HostSet batch_hosts_;
   HostSet return_sources_;
   std::map<std::string, Destinations> moves_;  // By source.

@@ -33,7 +33,7 @@ struct PatchState {
   // Identifies the cycle as the holder of its grants and drains. It is zero in a state file of
   // version 0.4.0, whose grants and drains are recorded as an operator's.
   uint64_t cycle_id = 0;
-  // A leader that does not record `cycle_id` may have stored their grant or drain.
+  // Only in a state file of version 0.4.1. Their grants and drains are recorded as an operator's.
   HostSet hosts_without_cycle_id{};
 
   uint64_t get_holder_id(const std::string& host) const {

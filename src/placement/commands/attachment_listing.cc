@@ -54,15 +54,11 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
     request.set_volume_id(record.id());
     request.set_attachment_id(query.attachment->id());
     if (query.is_about_domain) {
-      return context.monitor.call_host(
-          host, rpc::kInspectDomain, request, kCountTimeout,
-          [entry = query.entry, result, finish](const auto& response) {
-            if (response.ok()) *entry->mutable_domain() = *response;
-            // For a source or destination of 0.4.0, the connection count decides, as it did then.
-            if (absl::IsUnimplemented(response.status()) && entry != &result->owner())
-              entry->mutable_domain();
-            finish();
-          });
+      return context.monitor.call_host(host, rpc::kInspectDomain, request, kCountTimeout,
+                                       [entry = query.entry, result, finish](const auto& response) {
+                                         if (response.ok()) *entry->mutable_domain() = *response;
+                                         finish();
+                                       });
     }
     context.monitor.call_host(host, rpc::kCountConnections, request, kCountTimeout,
                               [entry = query.entry, finish](const auto& response) {

@@ -48,16 +48,8 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     context_.monitor.call_host(
         member.host(), rpc::kInspectReplica, request, kCallTimeout,
         [self = shared_from_this(), &member, retry_delay](const auto& response) {
-          self->handle_reply(member, self->check_response(response), retry_delay);
+          self->handle_reply(member, response.status(), retry_delay);
         });
-  }
-
-  // Version 0.4.0 ignores `required_revision`, and fails with kNotFound if it has no replica.
-  absl::Status check_response(const absl::StatusOr<proto::InspectReplicaResponse>& response) const {
-    if (response.ok() && is_deletion() && !response->is_deleted()) {
-      return absl::AbortedError("a replica still exists");
-    }
-    return absl::IsNotFound(response.status()) ? absl::OkStatus() : response.status();
   }
 
   void handle_reply(const proto::Member& member, const absl::Status& status, Duration retry_delay) {

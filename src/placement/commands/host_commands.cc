@@ -203,7 +203,6 @@ void HostCommands::describe_hosts(std::vector<std::string> names, bool awaits_re
                                   ResultCallback<proto::ListHostsResponse> done) {
   auto reply = [this, names, done = std::move(done)]() mutable {
     const auto response = std::make_shared<proto::ListHostsResponse>();
-    response->set_records_cycle_ids(true);
     visit_in_slices(
         context_.loop, lifetime_, std::move(names), kHostsPerSlice,
         [this, response](const std::string& name) {

@@ -20,12 +20,6 @@ bool needs_confirmation(const proto::VolumeRecord& record, const HostView& host)
   return record.has_attachment() && has_member_on(record, host);
 }
 
-// A host of version 0.4.0 lacks both methods, so only its report counts. A rolling upgrade needs
-// grants.
-bool is_confirmed(const absl::Status& status) {
-  return status.ok() || absl::IsUnimplemented(status);
-}
-
 void confirm_volumes(Context context, const HostView& host, std::set<VolumeId>& confirmed_volumes,
                      Callback<void()> done) {
   const auto confirm_volume = [&](const auto& entry, const auto& finish) {
@@ -37,7 +31,7 @@ void confirm_volumes(Context context, const HostView& host, std::set<VolumeId>& 
     context.monitor.call_host(
         metadata::get_owner(record).host(), rpc::kConfirmMembers, request, kConfirmationTimeout,
         [&confirmed_volumes, volume = entry.first, finish](const auto& reply) {
-          if (is_confirmed(reply.status())) confirmed_volumes.insert(volume);
+          if (reply.ok()) confirmed_volumes.insert(volume);
           finish();
         });
   };
@@ -60,7 +54,7 @@ void probe_stores(Context context, const HostView& host, std::set<StoreId>& conf
     request.mutable_replica()->set_store_id(entry.first.value());
     context.monitor.call_host(entry.second, rpc::kProbeDevice, request, kDeviceProbeTimeout,
                               [&confirmed_stores, store = entry.first, finish](const auto& reply) {
-                                if (is_confirmed(reply.status())) confirmed_stores.insert(store);
+                                if (reply.ok()) confirmed_stores.insert(store);
                                 finish();
                               });
   };
