@@ -45,6 +45,9 @@ run_lint_stage() {
   list_files '*.sh' .ci/run | xargs shellcheck
   list_files '*.py' | xargs /usr/bin/python3 -m flake8
   list_files '*.py' ':!*/test_*.py' | xargs /usr/bin/python3 -m mypy
+  # A reason's name identifies it on the wire.
+  git grep -hoP 'ErrorReason \w+\("\K\w+' -- '*.h' '*.cc' | sort | uniq --repeated |
+    awk '{ print "duplicate ErrorReason: " $0 } END { exit NR > 0 }'
 }
 
 run_unit_stage() {

@@ -1,3 +1,4 @@
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
-remora_library(base DEPENDS absl::btree absl::flat_hash_map absl::inlined_vector absl::status
-                            absl::statusor absl::strings spdlog::spdlog PkgConfig::isal)
+remora_library(base DEPENDS absl::btree absl::cord absl::flat_hash_map absl::inlined_vector
+                            absl::status absl::statusor absl::strings spdlog::spdlog
+                            PkgConfig::isal)

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "rpc/call_failure.h"
+
 namespace remora::rpc {
 namespace {
 
@@ -42,8 +44,9 @@ class Channel::Connection final : public StreamHandler,
     connect();
     PendingCall call{++last_request_id_, method.name, 0, std::move(done)};
     if (absl::Status status = check_frame_size(request); !status.ok()) {
-      call.timer_id = loop_.start_timer(
-          loop_.get_time(), [this, id = call.request_id, status] { fail_call(id, status); });
+      call.timer_id = loop_.start_timer(loop_.get_time(), [this, id = call.request_id, status] {
+        fail_call(id, set_outcome(status, ErrorOutcome::kNotApplied));
+      });
     } else {
       if (timeout != kNoTimeout)
         call.timer_id = start_timeout(call.request_id, timeout, method.tolerates_queueing);
@@ -66,23 +69,23 @@ class Channel::Connection final : public StreamHandler,
   }
 
   absl::Status describe_error(const char* method_name, const absl::Status& cause) const {
-    return {cause.code(), fmt::format("\"{}\" call to {} failed: {}", method_name, peer_name_,
-                                      std::string(cause.message()))};
+    return make_call_failure(cause, method_name, peer_name_);
   }
 
  private:
   EventLoop::TimerId start_timeout(RequestId request_id, Duration timeout,
                                    bool tolerates_queueing) {
-    return loop_.start_timer(loop_.get_time() + timeout, [=, this,
-                                                          answered_id = highest_answered_id_] {
-      if (tolerates_queueing && answered_id < highest_answered_id_ &&
-          highest_answered_id_ < request_id) {
-        calls_.at(request_id).timer_id = start_timeout(request_id, timeout, tolerates_queueing);
-        return;
-      }
-      fail_call(request_id,
-                absl::DeadlineExceededError(fmt::format("no reply within {} ms", timeout / 1ms)));
-    });
+    return loop_.start_timer(
+        loop_.get_time() + timeout, [=, this, answered_id = highest_answered_id_] {
+          if (tolerates_queueing && answered_id < highest_answered_id_ &&
+              highest_answered_id_ < request_id) {
+            calls_.at(request_id).timer_id = start_timeout(request_id, timeout, tolerates_queueing);
+            return;
+          }
+          fail_call(request_id, set_outcome(absl::DeadlineExceededError(fmt::format(
+                                                "no reply within {} ms", timeout / 1ms)),
+                                            ErrorOutcome::kUnknown));
+        });
   }
 
   void start_failure_timer() {
@@ -125,7 +128,8 @@ class Channel::Connection final : public StreamHandler,
   bool dispatch_frame(Bytes& input) {
     const absl::StatusOr<std::optional<Frame>> result = consume_frame(input);
     if (!result.ok()) {
-      fail_all_calls("malformed reply: " + std::string(result.status().message()));
+      fail_all_calls(set_message(result.status(),
+                                 "malformed reply: " + std::string(result.status().message())));
       return false;
     }
     const std::optional<Frame>& frame = *result;
@@ -152,7 +156,7 @@ class Channel::Connection final : public StreamHandler,
     return true;
   }
 
-  void handle_close(absl::Status reason) override { fail_all_calls(std::string(reason.message())); }
+  void handle_close(absl::Status reason) override { fail_all_calls(reason); }
 
   // Returns nothing for a keepalive and for a call that has timed out.
   std::optional<PendingCall> take_call(RequestId request_id) {
@@ -168,11 +172,19 @@ class Channel::Connection final : public StreamHandler,
     if (auto call = take_call(request_id)) call->done(describe_error(call->method_name, cause), {});
   }
 
-  void fail_all_calls(const std::string& cause) {
+  void fail_all_calls(const std::string& message) {
+    fail_all_calls(absl::UnavailableError(message));
+  }
+
+  void fail_all_calls(const absl::Status& cause) {
     const std::shared_ptr<Connection> self = shared_from_this();
+    const absl::Status error =
+        set_outcome(cause.ok() ? absl::UnavailableError("the connection was closed")
+                               : set_code(cause, absl::StatusCode::kUnavailable),
+                    stream_ ? ErrorOutcome::kUnknown : ErrorOutcome::kNotApplied);
     for (PendingCall& call : close_stream()) {
       if (is_shut_down_) return;
-      call.done(describe_error(call.method_name, absl::UnavailableError(cause)), {});
+      call.done(describe_error(call.method_name, error), {});
     }
   }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "proto/peer.pb.h"
+#include "rpc/call_failure.h"
 #include "rpc/testing/raw_peer.h"
 #include "rpc/testing/rpc_fixture.h"
 
@@ -41,8 +42,10 @@ TEST_F(ChannelTest, TimeoutFailsOnlyThatCallAndIgnoresItsLateReply) {
   start_call(kAppend, "first", 50ms);
   start_call(kAppend, "second");
   ASSERT_TRUE(wait_for_results(1));
-  EXPECT_EQ(results[0].status,
-            absl::DeadlineExceededError(R"("append" call to host1 failed: no reply within 50 ms)"));
+  EXPECT_THAT(results[0].status,
+              IsCallFailure(absl::DeadlineExceededError(
+                                R"("append" call to host1 failed: no reply within 50 ms)"),
+                            ErrorOutcome::kUnknown));
   for (Responder& responder : responders) responder.reply();
   scheduler.run_for(1s);
   ASSERT_EQ(results.size(), 2);
@@ -178,16 +181,19 @@ TEST_F(ChannelTest, MalformedReplyFailsCallsWithCause) {
   };
   start_call(kRead, "echo");
   ASSERT_TRUE(wait_for_results(1));
-  EXPECT_EQ(results[0].status,
-            absl::UnavailableError(R"("read" call to host1 failed: malformed )"
-                                   "reply: frame has format_version=1, expected 2: the peer runs "
-                                   "an incompatible version of remora"));
+  EXPECT_THAT(results[0].status,
+              IsCallFailure(absl::UnavailableError(
+                                R"("read" call to host1 failed: malformed )"
+                                "reply: frame has format_version=1, expected 3: the peer runs "
+                                "an incompatible version of remora"),
+                            ErrorOutcome::kUnknown));
+  EXPECT_TRUE(has_reason(results[0].status, kVersionMismatch));
 }
 
 TEST_F(ChannelTest, ConnectionRejectionFailsCallsWithPeersCause) {
   on_accept = [](std::unique_ptr<Stream> stream) {
-    write_frame(*RawPeer(std::move(stream)).stream,
-                encode_error(FrameKind::kRejection, RequestId(), absl::DataLossError("cause")));
+    write_error(*RawPeer(std::move(stream)).stream, FrameKind::kRejection, RequestId(),
+                absl::DataLossError("cause"));
   };
   start_call(kRead, "echo");
   ASSERT_TRUE(wait_for_results(1));

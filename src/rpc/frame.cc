@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
-#include "rpc/version_mismatch.h"
+#include "rpc/call_failure.h"
 
 namespace remora::rpc {
 namespace {
@@ -49,9 +49,10 @@ absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input) {
   const std::optional<FrameHeader> header = consume_struct<FrameHeader>(remaining);
   if (!header) return std::nullopt;
   if (header->version != kFormatVersion) {
-    return absl::UnimplementedError(fmt::format("frame has format_version={}, expected {}: {}",
-                                                header->version, kFormatVersion,
-                                                kVersionMismatchText));
+    return make_typed_error(absl::StatusCode::kUnimplemented, kVersionMismatch,
+                            fmt::format("frame has format_version={}, expected {}: the peer runs "
+                                        "an incompatible version of remora",
+                                        header->version, kFormatVersion));
   }
   if (absl::Status status = check_sizes(header->body_bytes, header->data_bytes); !status.ok()) {
     return status;
@@ -74,18 +75,15 @@ absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input) {
   return Frame{header->kind, header->code, RequestId(header->request_id), payload};
 }
 
-Frame encode_error(FrameKind kind, RequestId request_id, const absl::Status& error) {
+void write_error(Stream& stream, FrameKind kind, RequestId request_id, const absl::Status& error) {
   REMORA_CHECK(!error.ok());
-  const Bytes message = std::as_bytes(std::span(error.message().data(), error.message().size()));
-  return {kind, static_cast<uint16_t>(error.code()), request_id, {message}};
+  const std::string body = serialize_error(error).substr(0, kMaxFrameBytes - sizeof(FrameHeader));
+  write_frame(stream, {kind, static_cast<uint16_t>(error.code()), request_id, {view_text(body)}});
 }
 
 absl::Status decode_error(const Frame& frame) {
-  const auto code = static_cast<absl::StatusCode>(frame.code);
-  const bool is_known = code > absl::StatusCode::kOk && code <= absl::StatusCode::kUnauthenticated;
-  const Bytes message = frame.payload.body;
-  return {is_known ? code : absl::StatusCode::kUnknown,
-          {reinterpret_cast<const char*>(message.data()), message.size()}};
+  const Bytes body = frame.payload.body;
+  return parse_error(frame.code, {reinterpret_cast<const char*>(body.data()), body.size()});
 }
 
 }  // namespace remora::rpc

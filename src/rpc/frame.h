@@ -39,7 +39,7 @@ struct Payload {
 enum class FrameKind : uint8_t {
   kRequest = 1,    // `code` is the method's id.
   kReply = 2,      // `code` is zero.
-  kFailure = 3,    // A handler's error: `code` is an absl::StatusCode, the body is its message.
+  kFailure = 3,    // A handler's error: `code` is an absl::StatusCode; see serialize_error().
   kRejection = 4,  // As kFailure, but from the RPC layer.
 };
 
@@ -71,9 +71,8 @@ void write_frame(Stream& stream, const Frame& frame);
 // nothing if the frame is incomplete. After an error the connection must be closed.
 absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input);
 
-// Conversions between an error and a frame of kind kFailure or kRejection. The frame refers to the
-// error's message. An unknown code becomes kUnknown.
-Frame encode_error(FrameKind kind, RequestId request_id, const absl::Status& error);
+// For a frame of kind kFailure or kRejection. An error above kMaxFrameBytes is truncated.
+void write_error(Stream& stream, FrameKind kind, RequestId request_id, const absl::Status& error);
 absl::Status decode_error(const Frame& frame);
 
 }  // namespace remora::rpc

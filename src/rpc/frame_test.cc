@@ -70,7 +70,9 @@ TEST(FrameTest, ErrorsNameTheCause) {
 
 TEST(FrameTest, ErrorFrameNeverDecodesAsSuccess) {
   for (const uint16_t code : {0, 17, 65535}) {
-    EXPECT_TRUE(absl::IsUnknown(decode_error({.kind = FrameKind::kFailure, .code = code})));
+    EXPECT_TRUE(absl::IsUnknown(decode_error({.kind = FrameKind::kFailure,
+                                              .code = code,
+                                              .payload = {view_text(std::string(2, '\0'))}})));
   }
 }
 

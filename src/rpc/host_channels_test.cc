@@ -26,8 +26,10 @@ class HostChannelsTest : public RpcFixture {
 
 TEST_F(HostChannelsTest, ResolvesAddressAtEachAttempt) {
   Channel& target = channels.get_channel("host1");
-  EXPECT_EQ(call_and_wait(target),
-            absl::UnavailableError(R"("read" call to host1 failed: address is unknown)"));
+  EXPECT_THAT(
+      call_and_wait(target),
+      IsCallFailure(absl::UnavailableError(R"("read" call to host1 failed: address is unknown)"),
+                    ErrorOutcome::kNotApplied));
   address = listener->get_address();
   EXPECT_TRUE(call_and_wait(target).ok());
 }

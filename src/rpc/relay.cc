@@ -1,5 +1,7 @@
 #include "rpc/relay.h"
 
+#include "rpc/call_failure.h"
+
 namespace remora::rpc {
 
 Relay::Relay(EventLoop& loop, std::vector<std::unique_ptr<Channel>> servers)
@@ -22,8 +24,10 @@ void Relay::check_leaders() {
 
 void Relay::forward_call(uint16_t method_id, Payload request, Responder responder) {
   if (pending_call_count_ == kMaxPendingCalls) {
-    return responder.fail(absl::UnavailableError(
-        fmt::format("the relay already has {} pending calls", pending_call_count_)));
+    return responder.fail(
+        set_outcome(absl::UnavailableError(
+                        fmt::format("the relay already has {} pending calls", pending_call_count_)),
+                    ErrorOutcome::kNotApplied));
   }
   ++pending_call_count_;
   // The client has its own timeout, and the channel's keepalives detect a dead server.
@@ -31,7 +35,9 @@ void Relay::forward_call(uint16_t method_id, Payload request, Responder responde
       {.id = method_id, .name = "relayed"}, request, kNoTimeout,
       [this, responder = std::move(responder)](const absl::Status& status, Payload reply) mutable {
         --pending_call_count_;
-        status.ok() ? responder.reply(reply) : responder.fail(status);
+        if (status.ok()) return responder.reply(reply);
+        responder.send_error(is_call_failure(status) ? FrameKind::kRejection : FrameKind::kFailure,
+                             set_outcome(get_call_failure_cause(status), get_outcome(status)));
         if (absl::IsUnavailable(status)) check_leaders();
       });
 }

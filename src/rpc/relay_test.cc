@@ -67,6 +67,26 @@ TEST_F(RelayTest, FailedCallIsNotForwardedAgain) {
   EXPECT_EQ(appended_bodies.size(), 1);
 }
 
+TEST_F(RelayTest, ForwardsTheReasonAndTheOutcome) {
+  start_call(kAppend, "body");
+  ASSERT_TRUE(wait_for_responders(1));
+  responders[0].fail(set_outcome(set_reason(absl::AbortedError("text"), kHostUnreachable),
+                                 ErrorOutcome::kNotApplied));
+  ASSERT_TRUE(wait_for_results(1));
+  EXPECT_TRUE(has_reason(results[0].status, kHostUnreachable));
+  EXPECT_EQ(get_outcome(results[0].status), ErrorOutcome::kNotApplied);
+  EXPECT_FALSE(is_call_failure(results[0].status));
+}
+
+TEST_F(RelayTest, LostServerIsACallFailureWithAnUnknownOutcome) {
+  start_call(kAppend, "body");
+  ASSERT_TRUE(wait_for_responders(1));
+  server.reset();
+  ASSERT_TRUE(wait_for_results(1));
+  EXPECT_TRUE(is_call_failure(results[0].status));
+  EXPECT_EQ(get_outcome(results[0].status), ErrorOutcome::kUnknown);
+}
+
 TEST_F(RelayTest, RefusesCallsAboveItsLimitUntilOneCompletes) {
   for (size_t index = 0; index <= Relay::kMaxPendingCalls; ++index) start_call(kAppend, "");
   ASSERT_TRUE(wait_for_responders(Relay::kMaxPendingCalls));

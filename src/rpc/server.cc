@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "base/error.h"
 
 namespace remora::rpc {
 
@@ -15,13 +16,14 @@ class ServerConnection final : public StreamHandler,
     stream_->start(*this);
   }
 
-  void send(const Frame& frame) {
+  void answer_call(const Frame& frame) {
+    --unanswered_call_count_;
     if (stream_) write_frame(*stream_, frame);
   }
 
-  void answer_call(const Frame& frame) {
+  void fail_call(FrameKind kind, RequestId request_id, const absl::Status& error) {
     --unanswered_call_count_;
-    send(frame);
+    if (stream_) write_error(*stream_, kind, request_id, error);
   }
 
   PeerIdentity get_peer() const { return stream_ ? stream_->get_peer() : PeerIdentity(); }
@@ -91,7 +93,7 @@ class ServerConnection final : public StreamHandler,
   void reject_connection(const absl::Status& cause) {
     spdlog::warn("closing the RPC connection from {}: {}", stream_->get_peer().name,
                  std::string(cause.message()));
-    send(encode_error(FrameKind::kRejection, RequestId(), cause));
+    write_error(*stream_, FrameKind::kRejection, RequestId(), cause);
     close();
   }
 
@@ -116,18 +118,24 @@ Responder& Responder::operator=(Responder&& other) noexcept {
 }
 
 Responder::~Responder() {
-  if (!connection_.expired()) reject(absl::UnavailableError("the handler dropped the request"));
+  if (connection_.expired()) return;
+  send_error(FrameKind::kRejection,
+             set_outcome(absl::UnavailableError("the handler dropped the request"),
+                         ErrorOutcome::kUnknown));
 }
 
-void Responder::reply(Payload payload) { send({FrameKind::kReply, 0, request_id_, payload}); }
+void Responder::reply(Payload payload) {
+  if (const absl::Status status = check_frame_size(payload); !status.ok())
+    return send_error(FrameKind::kRejection, set_outcome(status, ErrorOutcome::kUnknown));
+  if (const std::shared_ptr<ServerConnection> connection = std::exchange(connection_, {}).lock())
+    connection->answer_call({FrameKind::kReply, 0, request_id_, payload});
+}
 
 void Responder::reply(const google::protobuf::MessageLite& message, Bytes data) {
   reply({view_text(message.SerializeAsString()), data});
 }
 
-void Responder::fail(const absl::Status& status) {
-  send(encode_error(FrameKind::kFailure, request_id_, status));
-}
+void Responder::fail(const absl::Status& status) { send_error(FrameKind::kFailure, status); }
 
 void Responder::finish(const absl::Status& status) {
   if (status.ok()) {
@@ -149,15 +157,12 @@ PeerIdentity Responder::get_caller() const {
 }
 
 void Responder::reject(const absl::Status& status) {
-  send(encode_error(FrameKind::kRejection, request_id_, status));
+  send_error(FrameKind::kRejection, set_outcome(status, ErrorOutcome::kNotApplied));
 }
 
-void Responder::send(const Frame& frame) {
-  const std::shared_ptr<ServerConnection> connection = std::exchange(connection_, {}).lock();
-  if (!connection) return;
-  const absl::Status status = check_frame_size(frame.payload);
-  connection->answer_call(status.ok() ? frame
-                                      : encode_error(FrameKind::kRejection, request_id_, status));
+void Responder::send_error(FrameKind kind, const absl::Status& error) {
+  if (const std::shared_ptr<ServerConnection> connection = std::exchange(connection_, {}).lock())
+    connection->fail_call(kind, request_id_, error);
 }
 
 Server::~Server() {

@@ -32,7 +32,7 @@ class Responder {
   // A reply above kMaxFrameBytes fails the call with kResourceExhausted.
   void reply(Payload payload = {});
   void reply(const google::protobuf::MessageLite& message, Bytes data = {});
-  // The caller receives the code and message of `status`, which must be an error.
+  // The caller receives the code, message, reason and outcome of `status`, which must be an error.
   void fail(const absl::Status& status);
   // Replies with an empty body if `status` is ok, and fails otherwise.
   void finish(const absl::Status& status);
@@ -40,14 +40,16 @@ class Responder {
   PeerIdentity get_caller() const;
 
  private:
+  friend class Relay;
   friend class Server;
   friend class ServerConnection;
 
   Responder(std::weak_ptr<ServerConnection> connection, RequestId request_id)
       : connection_(std::move(connection)), request_id_(request_id) {}
 
+  // For a request that has not reached its handler.
   void reject(const absl::Status& status);
-  void send(const Frame& frame);
+  void send_error(FrameKind kind, const absl::Status& error);
 
   std::weak_ptr<ServerConnection> connection_;
   RequestId request_id_;

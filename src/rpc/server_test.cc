@@ -28,8 +28,10 @@ TEST_F(ServerTest, HandlerErrorArrivesUnchanged) {
 }
 
 TEST_F(ServerTest, RejectsUnknownMethodAndKeepsConnection) {
-  EXPECT_EQ(call_and_wait(kHeartbeat),
-            absl::UnimplementedError(R"("heartbeat" call to host1 failed: unknown method_id=3)"));
+  EXPECT_THAT(call_and_wait(kHeartbeat),
+              IsCallFailure(absl::UnimplementedError(
+                                R"("heartbeat" call to host1 failed: unknown method_id=3)"),
+                            ErrorOutcome::kNotApplied));
   EXPECT_TRUE(call_and_wait(kRead).ok());
   EXPECT_EQ(connection_count, 1);
 }

@@ -1,26 +1,23 @@
 // The error of a request that may have been applied. It keeps its code, so that callers with
-// idempotent requests still resend them, and only its text identifies it.
+// idempotent requests still resend them.
 #pragma once
 
-#include <absl/status/status.h>
-#include <absl/strings/match.h>
-
-#include <string>
+#include "base/error.h"
 
 namespace remora::rpc {
 
-inline constexpr const char* kUnknownOutcomeSuffix =
-    "; the request may have been applied, so check with `volume show` or `status`";
-
 inline bool has_unknown_outcome(const absl::Status& status) {
-  return absl::EndsWith(status.message(), kUnknownOutcomeSuffix);
+  return get_outcome(status) == ErrorOutcome::kUnknown;
 }
 
-// Changes only kUnavailable and kDeadlineExceeded.
+inline bool is_transient_error(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
+
+// For an error that follows an attempt at a change. Any but a transient one is a refusal, and stays
+// unchanged.
 inline absl::Status annotate_unknown_outcome(const absl::Status& status) {
-  if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) return status;
-  if (has_unknown_outcome(status)) return status;
-  return {status.code(), std::string(status.message()) + kUnknownOutcomeSuffix};
+  return is_transient_error(status) ? set_outcome(status, ErrorOutcome::kUnknown) : status;
 }
 
 }  // namespace remora::rpc

@@ -9,7 +9,7 @@
 
 #include "base/status_macros.h"
 #include "network/tls_network.h"
-#include "rpc/version_mismatch.h"
+#include "rpc/call_failure.h"
 
 namespace remora::cli {
 namespace {
@@ -21,24 +21,20 @@ constexpr Duration kRelayPingTimeout = 300ms;
 // How long an instance may take to answer before the next one is asked too.
 constexpr Duration kNextInstanceDelay = 100ms;
 
-// rpc::Channel puts the method's name and this before each error that is not the service's reply.
-constexpr std::string_view kChannelErrorMarker = "\" call to placement failed: ";
-
-bool is_channel_error(const absl::Status& status) {
-  return std::string(status.message()).find(kChannelErrorMarker) != std::string::npos;
+bool is_unknown_outcome_reported(const absl::Status& status) {
+  return rpc::has_unknown_outcome(status) && !rpc::is_call_failure(status);
 }
 
 std::string describe_cause(const absl::Status& status, const std::string& address) {
-  std::string message(status.message());
-  if (is_channel_error(status))
-    message.erase(0, message.find(kChannelErrorMarker) + kChannelErrorMarker.size());
+  std::string message(rpc::get_call_failure_cause(status).message());
   if (message.find(address) != std::string::npos) return message;
   return fmt::format("{} (placement endpoint {})", message, address);
 }
 
-absl::Status make_unreachable_error(const std::vector<std::string>& causes) {
+absl::Status make_unreachable_error(const std::vector<std::string>& causes,
+                                    bool has_version_mismatch) {
   const char* remedy =
-      std::ranges::any_of(causes, rpc::is_version_mismatch)
+      has_version_mismatch
           ? "Install the same version on every machine, and run `remora-activate` on each"
           : "If it is stopped, run `systemctl start remora-placement` on its machines, or "
             "`remora dev up` for a dev cluster";
@@ -127,7 +123,7 @@ absl::Status PlacementClient::ping_relay() {
   endpoints_[current_index_].channel->call_raw(
       {.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kRelayPingTimeout,
       [&](const absl::Status& status, rpc::Payload) {
-        if (!status.ok()) result = absl::UnavailableError(status.message());
+        result = set_code(status, absl::StatusCode::kUnavailable);
         reactor_->stop();
       });
   reactor_->run();
@@ -155,15 +151,24 @@ absl::StatusOr<proto::HostStatus> PlacementClient::get_host_status(const std::st
 absl::Status PlacementClient::retry_while_unavailable(
     const std::function<absl::Status()>& attempt) {
   const Instant deadline = reactor_->get_time() + retry_period_;
+  bool may_be_applied = false;
+  ErrorOutcome outcome = ErrorOutcome::kUnstated;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     std::vector<std::string> causes;
     bool has_reply = false;
+    bool has_version_mismatch = false;
     while (causes.size() < endpoints_.size()) {
       absl::Status status = attempt();
+      may_be_applied |= get_outcome(status) != ErrorOutcome::kNotApplied;
+      // An attempt's outcome proves nothing about the earlier attempts.
+      if (may_be_applied && !rpc::has_unknown_outcome(status))
+        status = set_outcome(status, ErrorOutcome::kUnstated);
       if (!absl::IsUnavailable(status)) return status;
       Endpoint& endpoint = endpoints_[current_index_];
       if (endpoint.check_result) endpoint.check_result = status;
-      has_reply |= endpoint.channel != nullptr && !is_channel_error(status);
+      has_reply |= endpoint.channel != nullptr && !rpc::is_call_failure(status);
+      has_version_mismatch |= has_reason(status, rpc::kVersionMismatch);
+      if (is_unknown_outcome_reported(status)) outcome = ErrorOutcome::kUnknown;
       causes.push_back(describe_cause(status, endpoint.address));
       current_index_ = (current_index_ + 1) % endpoints_.size();
     }
@@ -171,15 +176,33 @@ absl::Status PlacementClient::retry_while_unavailable(
       return endpoint.check_result ? endpoint.check_result->ok() : endpoint.is_check_pending;
     });
     if (reactor_->get_time() >= deadline && !has_untried_instance) {
-      return has_reply ? absl::UnavailableError(absl::StrJoin(causes, "; "))
-                       : make_unreachable_error(causes);
+      return set_outcome(has_reply ? absl::UnavailableError(absl::StrJoin(causes, "; "))
+                                   : make_unreachable_error(causes, has_version_mismatch),
+                         outcome);
     }
     std::this_thread::sleep_for(delay);
   }
 }
 
-bool PlacementClient::is_late_silence(const absl::Status& status, Instant send_time) const {
-  return is_channel_error(status) && reactor_->get_time() - send_time >= kMaxResendDelay;
+bool PlacementClient::may_resend(const absl::Status& status, Instant send_time) const {
+  return !rpc::has_unknown_outcome(status) ||
+         (rpc::is_call_failure(status) && reactor_->get_time() - send_time < kMaxResendDelay);
+}
+
+absl::Status PlacementClient::describe_outcome(const absl::Status& status) {
+  if (!rpc::is_transient_error(status) || !rpc::has_unknown_outcome(status)) return status;
+  return set_message(
+      status, std::string(status.message()) +
+                  "; the request may have been applied, so check with `volume show` or `status`");
+}
+
+absl::Status PlacementClient::describe_reported_outcome(const absl::Status& status) {
+  return is_unknown_outcome_reported(status) ? describe_outcome(status) : status;
+}
+
+absl::Status PlacementClient::describe_single_attempt(const absl::Status& status) {
+  if (get_outcome(status) == ErrorOutcome::kNotApplied) return status;
+  return describe_outcome(rpc::annotate_unknown_outcome(status));
 }
 
 }  // namespace remora::cli

@@ -36,10 +36,10 @@ class PlacementClient {
                                            const Request& request,
                                            Duration timeout = kCallTimeout) {
     absl::StatusOr<Response> response;
-    REMORA_RETURN_IF_ERROR(retry_while_unavailable([&] {
+    REMORA_RETURN_IF_ERROR(describe_reported_outcome(retry_while_unavailable([&] {
       response = call_current_endpoint(method, request, timeout);
       return response.status();
-    }));
+    })));
     return response;
   }
 
@@ -53,10 +53,8 @@ class PlacementClient {
     REMORA_RETURN_IF_ERROR(retry_while_unavailable([&] {
       const Instant send_time = reactor_->get_time();
       response = call_current_endpoint(method, request, kCallTimeout);
-      if (!is_late_silence(response.status(), send_time) &&
-          !rpc::has_unknown_outcome(response.status()))
-        return response.status();
-      response = rpc::annotate_unknown_outcome(response.status());
+      if (may_resend(response.status(), send_time)) return response.status();
+      response = describe_outcome(response.status());
       return absl::OkStatus();
     }));
     return response;
@@ -81,7 +79,7 @@ class PlacementClient {
       endpoints_[current_index_].channel->call(
           method, requests[index], kCallTimeout, [&, index](absl::StatusOr<Response> reply) {
             responses[index] =
-                reply.ok() ? std::move(reply) : rpc::annotate_unknown_outcome(reply.status());
+                reply.ok() ? std::move(reply) : describe_single_attempt(reply.status());
             if (--pending_count == 0) reactor_->stop();
           });
     }
@@ -112,7 +110,9 @@ class PlacementClient {
   template <class Request, class Response>
   absl::StatusOr<Response> call_current_endpoint(const rpc::Method<Request, Response>& method,
                                                  const Request& request, Duration timeout) {
-    REMORA_RETURN_IF_ERROR(endpoints_[current_index_].uses_tls ? check_instance() : ping_relay());
+    REMORA_RETURN_IF_ERROR(
+        set_outcome(endpoints_[current_index_].uses_tls ? check_instance() : ping_relay(),
+                    ErrorOutcome::kNotApplied));
     absl::StatusOr<Response> response;
     endpoints_[current_index_].channel->call(method, request, timeout,
                                              [&](absl::StatusOr<Response> reply) {
@@ -127,7 +127,11 @@ class PlacementClient {
   absl::Status check_instance();
   absl::Status ping_relay();
   absl::Status retry_while_unavailable(const std::function<absl::Status()>& attempt);
-  bool is_late_silence(const absl::Status& status, Instant send_time) const;
+  bool may_resend(const absl::Status& status, Instant send_time) const;
+  // Each adds "the request may have been applied" to the message of a transient error:
+  static absl::Status describe_outcome(const absl::Status& status);  // If its outcome is unknown.
+  static absl::Status describe_reported_outcome(const absl::Status& status);  // If a reply says so.
+  static absl::Status describe_single_attempt(const absl::Status& status);    // Unless not applied.
 
   ClientConfig config_;
   std::unique_ptr<Reactor> reactor_;

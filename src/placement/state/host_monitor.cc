@@ -4,7 +4,7 @@
 #include "metadata/names.h"
 #include "placement/state/continuation.h"
 #include "proto/maintenance.pb.h"
-#include "rpc/version_mismatch.h"
+#include "rpc/call_failure.h"
 
 namespace remora::placement {
 namespace {
@@ -165,8 +165,11 @@ proto::HostTime HostMonitor::convert_deadline(const std::string& name,
 }
 
 absl::Status HostMonitor::annotate_error(const std::string& name, const absl::Status& status) {
-  return {absl::IsUnavailable(status) ? absl::StatusCode::kFailedPrecondition : status.code(),
-          fmt::format("host '{}': {}", name, std::string(status.message()))};
+  absl::Status error =
+      set_message(status, fmt::format("host '{}': {}", name, std::string(status.message())));
+  if (rpc::is_call_failure(status)) error = set_reason(error, rpc::kHostUnreachable);
+  return absl::IsUnavailable(error) ? set_code(error, absl::StatusCode::kFailedPrecondition)
+                                    : error;
 }
 
 void HostMonitor::handle_record(const std::string& name, const proto::HostRecord* record) {
@@ -308,7 +311,7 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, 
   host.state.apply_report(parsed_report_, events_.on_volume_report);
   update_view(name, [&](HostView& view) {
     view.is_up = is_up;
-    view.is_incompatible = rpc::is_version_mismatch(status.message());
+    view.is_incompatible = has_reason(status, rpc::kVersionMismatch);
     view.is_awaiting_poll = false;
     view.is_absent =
         !is_up && view.is_overdue(*host.down_since, loop_.get_time(), replacement_delay_);

@@ -1,16 +1,23 @@
 #pragma once
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "rpc/call_failure.h"
 #include "rpc/channel.h"
 #include "rpc/server.h"
 #include "simulation/io/simulated_network.h"
 
 namespace remora::rpc {
+
+MATCHER_P2(IsCallFailure, expected, outcome, "") {
+  return is_call_failure(arg) && format_status(arg) == format_status(expected) &&
+         get_outcome(arg) == outcome;
+}
 
 // A server on host1, and a channel to it from host0. The server echoes kRead, and leaves kAppend
 // pending in `responders`.
