@@ -36,7 +36,16 @@ struct AbandonedWrite {
 };
 
 // The blocks in which a write has taken effect.
-using WriteProgress = std::shared_ptr<BlockSet>;
+struct CommittedBlocks {
+  BlockSet blocks;
+  Callback<void(BlockIndex begin, BlockIndex end)> on_commit{};
+
+  void add_range(BlockIndex begin, BlockIndex end) {
+    blocks.add(begin, end);
+    if (on_commit) on_commit(begin, end);
+  }
+};
+using WriteProgress = std::shared_ptr<CommittedBlocks>;
 
 struct TrackedWrite {
   uint64_t offset_bytes = 0;

@@ -4,7 +4,7 @@ namespace remora {
 
 WriteProgress take_write_progress(CommittedBlocksByRequest& committed_blocks, uint64_t key) {
   auto entry = committed_blocks.extract(key);
-  return entry ? std::make_shared<BlockSet>(std::move(entry.mapped())) : nullptr;
+  return entry ? std::make_shared<CommittedBlocks>(std::move(entry.mapped())) : nullptr;
 }
 
 WriteProgress create_write_progress(uint64_t offset_bytes, uint64_t size_bytes) {
@@ -15,7 +15,7 @@ WriteProgress create_write_progress(uint64_t offset_bytes, uint64_t size_bytes) 
   const bool is_one_record =
       is_aligned ? size_bytes <= kMaxTransferBlocks * kBlockBytes && is_within_one(kChunkBytes)
                  : is_within_one(kBlockBytes);
-  return is_one_record ? nullptr : std::make_shared<BlockSet>();
+  return is_one_record ? nullptr : std::make_shared<CommittedBlocks>();
 }
 
 void submit_write(BlockDevice& device, TrackedWrite write, BlockDevice::Completion done) {

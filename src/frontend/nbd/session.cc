@@ -50,7 +50,7 @@ std::optional<Session::State> Session::extract_state() {
   for (const auto slot : requests_.list_slots()) {
     const Request& request = requests_[slot];
     append_request(request, 0);
-    if (request.progress) committed_blocks[request_count] = *request.progress;
+    if (request.progress) committed_blocks[request_count] = request.progress->blocks;
     ++request_count;
   }
   for (const auto& [index, blocks] : repeated_requests_.committed_blocks)

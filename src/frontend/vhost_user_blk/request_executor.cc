@@ -50,8 +50,8 @@ CommittedBlocksByRequest RequestExecutor::list_committed_blocks() const {
   CommittedBlocksByRequest committed_blocks = restored_blocks_;
   for (const auto slot : requests_.list_slots()) {
     const Request& request = requests_[slot];
-    if (request.write_progress)
-      committed_blocks[get_request_key(*request.listener, request.chain)] = *request.write_progress;
+    const uint64_t key = get_request_key(*request.listener, request.chain);
+    if (request.write_progress) committed_blocks[key] = request.write_progress->blocks;
   }
   return committed_blocks;
 }

@@ -43,7 +43,8 @@ void WritePath::write(const TrackedWrite& write, BlockDevice::Completion done) {
               offset_bytes,
               progress};
     position += part_bytes;
-    if (progress && progress->contains(part.get_first_block(), part.get_end_block())) continue;
+    if (progress && progress->blocks.contains(part.get_first_block(), part.get_end_block()))
+      continue;
     requests_.add_part(request);
     enqueue_part(std::move(part));
   }
@@ -112,7 +113,7 @@ void WritePath::end_epoch(Sequence end) {
 void WritePath::handle_progress(Sequence commit_point) {
   while (!sequenced_.empty() && sequenced_.front().sequence <= commit_point) {
     const Part part = sequenced_.pop_front().part;
-    if (part.progress) part.progress->add(part.get_first_block(), part.get_end_block());
+    if (part.progress) part.progress->add_range(part.get_first_block(), part.get_end_block());
     requests_.finish_part(part.request, IoError::kNone);
   }
   fail_abandoned_parts();
