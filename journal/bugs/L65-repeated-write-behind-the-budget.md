@@ -20,8 +20,8 @@ closes. Only mutations get twice the limits, and they go first, so the blocked r
 would stop the discards that a full cluster needs, and a repeated read could still see the adopted write.
 
 **Cost.** After a restart, a volume can use up to twice its budget until those requests complete. A vhost-user connection keeps the descriptors of
-about 2,048 recovered requests at most. Reads wait for a recovered write after a reconnection too. If such reads keep 4 closed vhost-user or 64 closed
-NBD connections in flight while that write has unsubmitted parts, all requests wait until the write's connection closes.
+about 2,048 recovered requests at most. Reads wait for a recovered write after a reconnection too. That caused
+[G88](G88-blocked-reads-deadlock.md).
 
 **Open.**
 

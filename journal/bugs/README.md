@@ -131,7 +131,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G82-domain-name-with-xml-character](G82-domain-name-with-xml-character.md), [G83-refused-start-cancels-a-release](G83-refused-start-cancels-a-release.md),
   [G84-rolled-back-store-is-kept](G84-rolled-back-store-is-kept.md), [G85-full-thin-store-stops-cleaning](G85-full-thin-store-stops-cleaning.md),
   [G86-repeated-migration-reuses-an-attachment](G86-repeated-migration-reuses-an-attachment.md),
-  [G87-expired-swap-applies-late](G87-expired-swap-applies-late.md).
+  [G87-expired-swap-applies-late](G87-expired-swap-applies-late.md),
+  [G88-blocked-reads-deadlock](G88-blocked-reads-deadlock.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

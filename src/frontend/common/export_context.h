@@ -24,6 +24,9 @@ struct ExportContext {
   // Mutations in flight whose client has disconnected. The client may resend them on another
   // connection and then overwrite them, so no request reaches the device until this is zero.
   size_t orphaned_mutation_count = 0;
+  // Servers at their limit of closed connections with reads in flight. No further read reaches the
+  // device until this is zero. Mutations do, because those reads may be waiting for them.
+  size_t read_barrier_count = 0;
   // True if the client of one of several connections has closed it, and its session has not handled
   // that yet. A session calls it between receiving a request and executing it. If it is true, the
   // request may be newer than the close or belong to that connection, and waits for an update.
@@ -39,8 +42,16 @@ struct ExportContext {
 
   // A barrier delays new requests, and counts as one orphaned mutation. The caller keeps `is_set`.
   void update_barrier(bool& is_set, bool should_be_set) {
+    update_count(orphaned_mutation_count, is_set, should_be_set);
+  }
+  void update_read_barrier(bool& is_set, bool should_be_set) {
+    update_count(read_barrier_count, is_set, should_be_set);
+  }
+
+ private:
+  void update_count(size_t& count, bool& is_set, bool should_be_set) {
     if (std::exchange(is_set, should_be_set) == should_be_set) return;
-    is_set ? ++orphaned_mutation_count : --orphaned_mutation_count;
+    is_set ? ++count : --count;
     schedule_update();
   }
 };

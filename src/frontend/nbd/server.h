@@ -16,7 +16,7 @@ std::string format_uri(std::string_view export_name, std::string_view socket_pat
 class Server {
  public:
   // Further connections are closed at once. While as many closed ones have requests in flight,
-  // new requests wait.
+  // new reads wait.
   static constexpr size_t kMaxConnectionCount = 64;
 
   explicit Server(ExportContext& context) : context_(context), budget_(context) {}
@@ -36,7 +36,7 @@ class Server {
   ExportContext& context_;
   VolumeBudget budget_;
   std::list<Session> sessions_;
-  bool has_barrier_ = false;
+  bool has_read_barrier_ = false;
 };
 
 }  // namespace remora::nbd

@@ -28,9 +28,7 @@ TEST(NbdServerTest, LimitsConnectionCount) {
             ErrorCode::kNone);
 }
 
-// G34
-TEST(NbdServerTest, ClosedConnectionsWithReadsDelayANewOneAndDoNotCloseIt) {
-  TestExport server;
+void close_connections_with_reads(TestExport& server) {
   server.device.is_paused = true;
   for (size_t count = 0; count < Server::kMaxConnectionCount; ++count) {
     TestClient closed_client(server, TestClient::ReplyMode::kSimple);
@@ -38,12 +36,28 @@ TEST(NbdServerTest, ClosedConnectionsWithReadsDelayANewOneAndDoNotCloseIt) {
     server.scheduler.run_until_idle();
   }
   server.scheduler.run_until_idle();
+}
+
+// G34
+TEST(NbdServerTest, ClosedConnectionsWithReadsDelayANewOneAndDoNotCloseIt) {
+  TestExport server;
+  close_connections_with_reads(server);
   TestClient client(server, TestClient::ReplyMode::kSimple);
   client.send_request(Command::kRead, 0, 512);
   server.scheduler.run_until_idle();
   EXPECT_EQ(server.device.get_pending_count(), Server::kMaxConnectionCount);
   server.device.resume();
   EXPECT_EQ(client.receive_reply().error, ErrorCode::kNone);
+}
+
+// G88: the reads may wait for a repeated write, and that for the space that a discard frees.
+TEST(NbdServerTest, ClosedConnectionsWithReadsDelayNoMutation) {
+  TestExport server;
+  close_connections_with_reads(server);
+  TestClient client(server, TestClient::ReplyMode::kSimple);
+  client.send_request(Command::kTrim, 0, 512);
+  server.scheduler.run_until_idle();
+  EXPECT_EQ(server.device.get_pending_count(), Server::kMaxConnectionCount + 1);
 }
 
 }  // namespace

@@ -204,6 +204,7 @@ VolumeBudget::Usage Session::update_usage() {
 
 bool Session::must_wait_for_orphans() {
   if (incoming_.header.command == Command::kFlush || is_repeated_request()) return false;
+  if (context_.read_barrier_count > 0 && !is_mutation(incoming_.header.command)) return true;
   return context_.orphaned_mutation_count > 0 ||
          (!std::exchange(has_checked_closes_, true) && context_.has_unhandled_close());
 }

@@ -86,7 +86,7 @@ std::optional<uint16_t> Queue::try_stop(uint64_t known_size_bytes) {
       executes_requests ? ring_->get_available_index() : ring_->get_first_unfinished_index();
   if (known_size_bytes != 0) ring_->set_size_mark(known_size_bytes);
   ring_.reset();
-  is_stopping_ = false;
+  is_stopping_ = is_halted_ = false;
   return stopped_index_;
 }
 
@@ -185,7 +185,7 @@ RequestExecutor::Progress Queue::take_request() {
     spdlog::warn("volume {}: vhost-user queue {} is halted until the guest resets it: {}",
                  environment_.context.name, index_, std::string(status.message()));
   }
-  set_state(State::kBroken);
+  is_halted_ = true;
   environment_.context.schedule_update();
   return {};
 }

@@ -67,7 +67,6 @@ class Queue final : private Reactor::DescriptorHandler,
     kWaiting,  // For a notification, or to be started and enabled.
     kPolling,
     kBlocked,  // The executor has no capacity.
-    kBroken,   // The guest has violated the ring's format, and must reset the device.
   };
 
   void handle_events(uint32_t events) override;
@@ -81,7 +80,7 @@ class Queue final : private Reactor::DescriptorHandler,
   void start_polling();
   // Returns false if the ring has requests, and is therefore still polled.
   bool try_stop_polling();
-  bool accepts_new_requests() const { return is_enabled_ && !is_stopping_; }
+  bool accepts_new_requests() const { return is_enabled_ && !is_stopping_ && !is_halted_; }
   bool has_requests() const;
   RequestExecutor::Progress take_request();
   RequestExecutor::Progress submit_next_part();
@@ -107,6 +106,9 @@ class Queue final : private Reactor::DescriptorHandler,
   std::deque<RequestExecutor::RequestSlot> unfinished_requests_;
   bool is_publication_scheduled_ = false;
   bool is_stopping_ = false;
+  // The guest has violated the ring's format, and must reset the device. Requests that were taken
+  // still complete, because reads and the stop may wait for them.
+  bool is_halted_ = false;
   bool has_logged_violation_ = false;
   uint16_t stopped_index_ = 0;
   Lifetime lifetime_;

@@ -65,6 +65,7 @@ bool RequestExecutor::check_capacity(std::optional<RequestSlot> unfinished_reque
   const bool has_capacity =
       context_.executes_requests && parts_.size() < factor * kMaxRequestsInFlight &&
       bytes_in_flight_ < factor * kMaxBufferedBytes && context_.orphaned_mutation_count == 0 &&
+      !(unfinished_request && awaits_read_barrier(*unfinished_request)) &&
       !context_.has_unhandled_close();
   is_capacity_awaited_ |= !has_capacity;
   return has_capacity;
@@ -99,8 +100,10 @@ RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain
                                                .submitted_bytes = completed_bytes,
                                                .completed_bytes = completed_bytes,
                                                .write_progress = std::move(write_progress)});
-    if (!requests_[slot].chain.is_recovered) return submit_next_part(slot);
-    if (block->is_mutation()) context_.device.block_reads(block->offset_bytes, block->length_bytes);
+    if (!requests_[slot].chain.is_recovered && !awaits_read_barrier(slot))
+      return submit_next_part(slot);
+    if (is_recovered_mutation(slot))
+      context_.device.block_reads(block->offset_bytes, block->length_bytes);
     return {.unfinished_request = slot};
   }
   return {};

@@ -81,6 +81,9 @@ class RequestExecutor {
     Buffer write_data{};
   };
 
+  bool awaits_read_barrier(RequestSlot slot) const {
+    return context_.read_barrier_count > 0 && !requests_[slot].block.is_mutation();
+  }
   void submit_part(Part part, Buffer write_data);
   void handle_device_completion(SlotPool<Part>::Slot slot, IoError error);
   static void record_progress(Request& request, const Part& part);

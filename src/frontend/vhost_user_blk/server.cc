@@ -29,8 +29,8 @@ void Server::resume_session(Session::State state) {
 
 void Server::update_sessions() {
   sessions_.remove_if(std::mem_fn(&Session::is_finished));
-  context_.update_barrier(has_barrier_,
-                          sessions_.size() - get_connection_count() >= kMaxConnectionCount);
+  context_.update_read_barrier(has_read_barrier_,
+                               sessions_.size() - get_connection_count() >= kMaxConnectionCount);
   for (Session& session : sessions_) session.update();
 }
 

@@ -12,7 +12,7 @@ namespace remora::vhost {
 class Server {
  public:
   // Further connections are closed at once. While as many closed ones have requests in flight,
-  // new requests wait.
+  // new reads wait.
   static constexpr size_t kMaxConnectionCount = 4;
 
   Server(Reactor& reactor, ExportContext& context, Session::Keeper* keeper = nullptr)
@@ -35,7 +35,7 @@ class Server {
   ExportContext& context_;
   Session::Keeper* const keeper_;
   std::list<Session> sessions_;
-  bool has_barrier_ = false;
+  bool has_read_barrier_ = false;
 };
 
 }  // namespace remora::vhost

@@ -252,6 +252,40 @@ TEST_F(VhostLargeRequestTest, RecoveredWritesBlockReadsUntilTheyCompleteOrTheirC
   device.resume();
 }
 
+// G88: the reads may wait for that write.
+TEST_F(VhostLargeRequestTest, ClosedConnectionsWithReadsDelayNoPartOfAWrite) {
+  device.is_paused = true;
+  submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
+  server.run_iterations();
+  for (size_t count = 0; count < Server::kMaxConnectionCount; ++count) {
+    TestClient reader({}, [this] { server.run_iterations(1); });
+    reader.connect(server.connect());
+    reader.rings[0].add_request(0, {Command::kRead}, Segments{{kDataAddress, kSectorBytes}});
+    reader.start_rings();
+    server.run_iterations();
+  }
+  server.run_iterations();
+  const size_t request_count = device.request_count;
+  device.complete_request(0);
+  server.run_iterations();
+  EXPECT_EQ(device.request_count, request_count + 1);
+}
+
+// G88
+TEST_F(VhostServerTest, HaltedQueueCompletesTheRecoveredWritesThatBlockReads) {
+  device.is_paused = true;
+  for (uint16_t slot = 0; slot < 2; ++slot) submit_sector_write(slot, 'a');
+  server.run_iterations();
+  client.disconnect();
+  server.run_iterations();
+  device.resume();
+  copy_bytes(view_struct(Descriptor{.flags = Descriptor::kFlagNext, .next_index = UINT16_MAX}),
+             &client.memory.bytes[ring.get_addresses(0).descriptor_user_address]);
+  connect_client();
+  EXPECT_THAT(take_completed_slots(), ElementsAre(1));
+  EXPECT_EQ(device.blocked_bytes, 0);
+}
+
 TEST_F(VhostLargeRequestTest, BoundsWorkAndMemoryAndFinishesBeforeAStop) {
   device.is_paused = true;
   submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
