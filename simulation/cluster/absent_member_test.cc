@@ -30,6 +30,45 @@ class AbsentMemberTest : public IdleClusterFixture {
               proto::MAINTENANCE_STATE_GRANTED);
     host.lose_host();
   }
+
+  bool is_takeover_running() const {
+    return volume->record.opened_epoch() < volume->record.epoch();
+  }
+
+  static void restart_hosts(Hosts hosts, CrashKind kind) {
+    for (Host* host : hosts) host->get_process().crash(kind);
+    for (Host* host : hosts) host->start_daemon();
+  }
+
+  // Stops the daemons cleanly, and then switches the hosts off.
+  void shut_down_hosts(Hosts hosts) {
+    for (Host* host : hosts) host->shut_down_daemon();
+    for (Host* host : hosts) {
+      EXPECT_TRUE(cluster->run_until([&] { return host->get_process().is_crashed(); }, 10s));
+      host->get_process().crash(CrashKind::kPowerLoss);
+    }
+  }
+
+  // Only `second_peer` keeps the last write, and its daemon is down.
+  void roll_back_two_members() {
+    StorageSnapshot owner_snapshot = prepare_rollback(*owner);
+    StorageSnapshot peer_snapshot = prepare_rollback(*first_peer);
+    spare->get_process().crash();
+    ASSERT_TRUE(write_block(*owner));
+    second_peer->get_process().crash();
+    restart_from_snapshot(*owner, std::move(owner_snapshot));
+    restart_from_snapshot(*first_peer, std::move(peer_snapshot));
+    spare->start_daemon();
+    ASSERT_TRUE(simulation->run_for(1s));
+  }
+
+  // The duration exceeds the grace period of a mass restart.
+  void expect_wait_until_healing() {
+    ASSERT_TRUE(simulation->run_for(10 * kReplacementDelay));
+    EXPECT_TRUE(is_takeover_running());
+    EXPECT_FALSE(run_request(*owner, RequestKind::kRead, 1s));
+    check_recovery_after_healing();
+  }
 };
 
 // L34.
@@ -50,14 +89,73 @@ TEST_P(AbsentMemberTest, TakeoverWaitsForTwoMissingStoresAfterTheReplacementDela
   check_recovery_after_healing();
 }
 
-// G14.
-TEST_P(AbsentMemberTest, GrantDoesNotExtendTheWaitOfATakeover) {
+TEST_P(AbsentMemberTest, NoTimeoutAbandonsTheOnlyHolderOfAWrite) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_two_members());
+  expect_wait_until_healing();
+}
+
+TEST_P(AbsentMemberTest, CleanShutdownDoesNotHideAnEarlierRollback) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_two_members());
+  shut_down_hosts({owner, first_peer});
+  for (Host* host : {owner, first_peer}) host->start_daemon();
+  expect_wait_until_healing();
+}
+
+TEST_P(AbsentMemberTest, RemovalOfARunningHostDoesNotDeclareItLost) {
+  second_peer->get_key_values().set_reachable(false);
+  for (Host* host : list_hosts(proto::ROLE_UNSPECIFIED)) host->get_process().crash();
+  spare->get_process().crash();  // The drain now has no target.
+  ASSERT_TRUE(simulation->run_for(1s));
+  simulation->get_operator().remove_host(second_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(200ms));
+  ASSERT_TRUE(is_draining(*cluster, second_peer->get_name()));
+  ASSERT_NO_FATAL_FAILURE(roll_back_two_members());
+  expect_wait_until_healing();
+}
+
+TEST_P(AbsentMemberTest, ImagesOfAnEarlierCleanShutdownDoNotOutvoteAnAbsentMember) {
+  shut_down_hosts({owner, first_peer});
+  StorageSnapshot owner_snapshot = owner->get_device().take_snapshot();
+  StorageSnapshot peer_snapshot = first_peer->get_device().take_snapshot();
+  for (Host* host : {owner, first_peer}) host->start_daemon();
+  ASSERT_TRUE(simulation->run_for(2s));
+  spare->get_process().crash();
+  ASSERT_TRUE(write_block(*owner));
+  shut_down_hosts({owner, first_peer, second_peer});
+  restart_from_snapshot(*owner, std::move(owner_snapshot));
+  restart_from_snapshot(*first_peer, std::move(peer_snapshot));
+  spare->start_daemon();
+  expect_wait_until_healing();
+}
+
+TEST_P(AbsentMemberTest, TakeoverAfterACleanShutdownDoesNotWaitForAHostInMaintenance) {
   ASSERT_NO_FATAL_FAILURE(stop_with_grant(*spare));
-  restart_cluster();
-  ASSERT_TRUE(simulation->run_for(kReplacementDelay - 1s));
-  EXPECT_LT(volume->record.opened_epoch(), volume->record.epoch());
-  ASSERT_TRUE(simulation->run_for(kReplacementDelay));
+  shut_down_hosts({owner, first_peer, second_peer});
+  for (Host* host : {owner, first_peer, second_peer}) host->start_daemon();
+  ASSERT_TRUE(simulation->run_for(3s));
   EXPECT_TRUE(write_block(*owner));
+}
+
+TEST_P(AbsentMemberTest, TakeoverAfterACrashOfAllDaemonsDoesNotWaitForADeadHost) {
+  spare->lose_host();
+  restart_hosts({owner, first_peer, second_peer}, CrashKind::kProcess);
+  ASSERT_TRUE(simulation->run_for(3s));
+  EXPECT_TRUE(write_block(*owner));
+}
+
+TEST_P(AbsentMemberTest, MembersStayIntactAcrossRestartsWithoutAnOwner) {
+  restart_hosts({first_peer, second_peer}, CrashKind::kPowerLoss);
+  ASSERT_TRUE(simulation->run_for(5s));  // The owner confirms them.
+  owner->lose_host();
+  for (int round = 0; round < 2; ++round) {
+    shut_down_hosts({first_peer, second_peer});
+    for (Host* host : {first_peer, second_peer}) host->start_daemon();
+    ASSERT_TRUE(simulation->run_for(1s));
+    restart_hosts({first_peer, second_peer}, CrashKind::kProcess);
+    ASSERT_TRUE(simulation->run_for(1s));
+  }
+  EXPECT_TRUE(run_command(Command::kForcedAttach, *first_peer));
+  EXPECT_TRUE(write_block(*first_peer));
 }
 
 // W36.

@@ -38,7 +38,12 @@ Host::Host(Environment& environment, VolumeMonitor& monitor, const Parameters& p
         std::make_unique<Device>(environment, monitor, parameters, process_,
                                  io_loops_[get_store_thread_index(i, io_loops_.size())], i));
   }
-  process_.add_crash_handler([this](CrashKind /*kind*/) { stop_daemon(); });
+  acknowledged_watermarks_.resize(device_count);
+  process_.add_crash_handler([this](CrashKind kind) {
+    stop_daemon();
+    if (kind == CrashKind::kPowerLoss)
+      std::ranges::fill(acknowledged_watermarks_, StoreWatermark());
+  });
 }
 
 Host::~Host() { process_.crash(); }
@@ -61,6 +66,7 @@ void Host::start_daemon() {
   options.domain = domain_;
   process_ids_ = {.current = process_.draw_random(), .exited = process_ids_.current};
   options.process_ids = process_ids_;
+  options.acknowledged_watermarks = acknowledged_watermarks_;
   options.listen_address = address_;
   NodeThreads threads{.control = {process_, network_}, .bulk = {bulk_loop_, network_}};
   for (ThreadLoop& loop : io_loops_) threads.io.push_back({loop, network_});

@@ -71,6 +71,7 @@ class Host {
   SimulatedKeyValueStore key_values_;
   GuestExporter exporter_;
   ProcessIds process_ids_;
+  std::vector<StoreWatermark> acknowledged_watermarks_;
   bool is_lost_ = false;
   bool is_absent_ = false;
   bool is_ready_ = false;

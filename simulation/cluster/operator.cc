@@ -315,6 +315,12 @@ void Operator::set_draining(const std::string& host, bool is_draining) {
   call_leader(rpc::kSetHostDraining, request, [](const proto::Empty& /*response*/) {});
 }
 
+void Operator::remove_host(const std::string& host) {
+  proto::NamedHostRequest request;
+  request.set_host(host);
+  call_leader(rpc::kRemoveHost, request, [](const proto::HostReadiness& /*response*/) {});
+}
+
 void Operator::send_store_command(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
                                   const std::string& host, const std::string& path,
                                   bool is_forced) {

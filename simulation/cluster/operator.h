@@ -29,6 +29,7 @@ class Operator {
   void repeat_resize(const MonitoredVolume& volume);
   void limit_volume(MonitoredVolume& volume, uint64_t iops);
   void set_draining(const std::string& host, bool is_draining);
+  void remove_host(const std::string& host);
   void send_store_command(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
                           const std::string& host, const std::string& path, bool is_forced = false);
   void start_maintenance(const std::string& host);

@@ -134,9 +134,9 @@ void Simulation::send_recovery_commands() {
   }
 }
 
-// With two members lost or damaged, a seal cannot tell a restarted third one from a rolled-back
-// one. It waits until the missing stores are known to be lost, which takes their hosts' return.
-// So does the forced deletion of a volume that a recovery has revived.
+// A seal that cannot tell restarted members from rolled-back ones waits until the missing stores
+// are known to be lost, which takes their hosts' return. So does the forced deletion of a volume
+// that a recovery has revived.
 void Simulation::replace_lost_hosts_if_blocked() {
   const auto is_damaged = [this](const proto::Member& member) {
     return cluster_.get_host(member.host()).is_storage_damaged();
@@ -144,9 +144,13 @@ void Simulation::replace_lost_hosts_if_blocked() {
   const auto has_two_damaged_members = [&](const proto::VolumeRecord& record) {
     return std::ranges::count_if(record.members(), is_damaged) >= kCopyCount - 1;
   };
+  const auto is_lost = [this](const proto::Member& member) {
+    return !member.is_excluded() && cluster_.get_host(member.host()).is_lost();
+  };
   const auto is_takeover_blocked = [&](const MonitoredVolume* volume) {
     return volume->record.opened_epoch() < volume->record.epoch() &&
-           has_two_damaged_members(volume->record);
+           (has_two_damaged_members(volume->record) ||
+            std::ranges::any_of(volume->record.members(), is_lost));
   };
   const auto is_deletion_blocked = [&](const MonitoredVolume* volume) {
     return has_two_damaged_members(cluster_.monitor.read_record(*volume));

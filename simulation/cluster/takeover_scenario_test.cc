@@ -118,10 +118,13 @@ TEST_P(TakeoverScenarioTest, ThreeRestartedMembersDoNotOutvoteAnAbsentSpare) {
   check_recovery_after_healing();
 }
 
-TEST_P(TakeoverScenarioTest, TakeoverAfterAPowerLossWaitsForADeadHostUntilItsReplacement) {
+TEST_P(TakeoverScenarioTest, TakeoverAfterAPowerLossWaitsForADeadHostUntilItsRemoval) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   ASSERT_NO_FATAL_FAILURE(cut_power_and_lose_first_peer());
   ASSERT_TRUE(simulation->run_for(cluster->parameters.host_replacement_delay));
+  EXPECT_LT(volume->record.opened_epoch(), volume->record.epoch());
+  simulation->get_operator().remove_host(first_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(5s));
   EXPECT_TRUE(write_block(*owner));
 }
 

@@ -18,6 +18,7 @@
 #include "daemon/process_lock.h"
 #include "daemon/reactor_threads.h"
 #include "daemon/signal_receiver.h"
+#include "daemon/watermark_file.h"
 #include "etcd/etcd_store.h"
 #include "frontend/exporter/kept_attachments.h"
 #include "frontend/exporter/socket_export.h"
@@ -282,6 +283,12 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   if (process_lock.ids.current != 0) remove_stale_guest_sockets(lock_path);
   NodeOptions options = config.node;
   options.process_ids = process_lock.ids;
+  if (process_lock.ids.current != 0) {
+    REMORA_ASSIGN_OR_RETURN(
+        options.acknowledged_watermarks,
+        map_watermark_file(std::filesystem::path(lock_path).replace_extension("watermarks"),
+                           directories.size()));
+  }
   SuspendedExports suspended = receive_connections(connections);
   suspended.merge(read_kept_attachments(config.socket_directory, config.node.host_name));
   SocketExporter exporter(config.socket_directory, std::move(suspended));

@@ -14,6 +14,8 @@ struct ProcessLock {
   ProcessIds ids;
 };
 
+absl::StatusOr<std::string> read_kernel_boot_id();
+
 // Both ids of the result are zero if another process holds the lock.
 absl::StatusOr<ProcessLock> acquire_process_lock(const std::filesystem::path& path,
                                                  uint64_t process_id);

@@ -69,8 +69,9 @@ std::unique_ptr<Stream> IoWorker::connect_to_host(const std::string& name,
              : network_.connect(address, name);
 }
 
-void IoWorker::add_store(Store& store) {
-  members_.try_emplace(store.get_watermark().store_id, host_, store, context_.copy_rates);
+void IoWorker::add_store(Store& store, StoreContinuity continuity) {
+  members_.try_emplace(store.get_watermark().store_id, host_, store, context_.copy_rates,
+                       continuity);
 }
 
 void IoWorker::adopt_connection(const rpc::Route& route, std::unique_ptr<Stream> stream) {

@@ -34,7 +34,7 @@ class IoWorker {
   AttachmentTable& get_attachments() { return attachments_; }
   void set_store_conditions(StoreConditions stores) { host_.stores = std::move(stores); }
   // `store` belongs to this thread, and stays valid until remove_store().
-  void add_store(Store& store);
+  void add_store(Store& store, StoreContinuity continuity);
   void remove_store(StoreId id) { members_.erase(id); }
   MemberService& get_members(StoreId id) { return members_.at(id); }
   // Continues a detached connection to a volume of this thread, or to one of its stores. Closes

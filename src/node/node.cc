@@ -82,8 +82,9 @@ Node::Node(NodeThreads threads, KeyValueStore& key_values,
                stores_.set_host_count(hosts_.get_hosts().size());
                notify_if_ready();
              }),
-      stores_(loop_, key_values_, options_.host_name, directories,
-              [this] { handle_store_change(); }),
+      stores_(
+          loop_, key_values_, options_.host_name, directories, [this] { handle_store_change(); },
+          options_.acknowledged_watermarks),
       removed_hosts_(
           key_values_, metadata::kRemovedHostPrefix,
           [this](const std::string& /*key*/, const auto* /*previous*/, const auto* current) {
@@ -238,8 +239,10 @@ void Node::release_leases() {
                                    worker.get_attachments().release_leases(std::move(done));
                                  });
   };
-  run_in_parallel(threads_.io, release,
-                  schedule_stop_step(&Node::stop_services, kLeaseReleaseTimeout));
+  auto finish_step = schedule_stop_step(&Node::stop_services, kLeaseReleaseTimeout);
+  run_in_parallel(threads_.io, release, [this, finish_step = std::move(finish_step)]() mutable {
+    stores_.await_final_watermark(std::move(finish_step));
+  });
 }
 
 void Node::stop_services() {

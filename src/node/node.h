@@ -22,6 +22,9 @@ struct NodeOptions {
   // Bounds of the rate at which each store sends background copies, and receives them.
   CopyRates copy_rates{.min_bytes_per_second = 64 * kMiB, .max_bytes_per_second = 2 * kGiB};
   ProcessIds process_ids{};
+  // Empty, or one element for each data directory, in memory that outlives the process: each is
+  // zero, or exactly as the previous daemon left it. See RestartEvidence.
+  std::span<StoreWatermark> acknowledged_watermarks{};
 };
 
 // One host: its replicas, its attachments and their RPC services. The daemon and the simulator run

@@ -62,6 +62,7 @@ void StoreHandle::open_store(DataDirectory::OpenMode mode, StatusCallback done) 
                                                             StoreSummary summary) mutable {
         store_ = store.value_or(nullptr);
         summary_ = std::move(summary);
+        opened_watermark_ = summary_.watermark;
         done(store.status());
       }));
   get_store_loop().post([&directory = directory_, mode, finish = std::move(finish)]() mutable {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "node/data_directory.h"
+#include "replication/member/store_continuity.h"
 
 namespace remora {
 
@@ -48,11 +49,16 @@ class StoreHandle {
   void set_label(const DirectoryLabel& label) { label_ = label; }
   // As of the last open_store() or task that has completed.
   const StoreSummary& get_summary() const { return summary_; }
+  // As of the last open_store().
+  const StoreWatermark& get_opened_watermark() const { return opened_watermark_; }
+  // Set before the store enters service.
+  const StoreContinuity& get_continuity() const { return continuity_; }
+  void set_continuity(const StoreContinuity& continuity) { continuity_ = continuity; }
   // Does nothing unless the last open_store() has succeeded.
   void run_task(Task task, StatusCallback done = [](const absl::Status&) {});
   // Does nothing while an earlier refresh is pending.
   void refresh_summary(Callback<void()> done = [] {});
-  // The store is open. No task runs afterwards.
+  // The store is open. No task starts afterwards.
   void close_store(Callback<void()> done);
   // Leaves the closing to the directory. No task starts or completes, nor a pending open_store().
   void release_store();
@@ -67,6 +73,8 @@ class StoreHandle {
   bool is_writing_label_ = false;
   std::vector<StatusCallback> label_waiters_;  // For the next write, which they share.
   StoreSummary summary_;
+  StoreWatermark opened_watermark_;
+  StoreContinuity continuity_;
   bool is_refreshing_ = false;
   Lifetime label_lifetime_;
   Lifetime lifetime_;  // Reset when the store is replaced.

@@ -51,9 +51,11 @@ proto::StoreReport make_missing_report(std::string failure) {
 }  // namespace
 
 StoreSet::StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
-                   std::span<DataDirectory* const> directories, Callback<void()> on_change)
+                   std::span<DataDirectory* const> directories, Callback<void()> on_change,
+                   std::span<StoreWatermark> acknowledged_watermarks)
     : context_{.loop = loop, .key_values = key_values, .host_name = std::move(host_name)},
       on_change_(std::move(on_change)),
+      acknowledged_watermarks_(acknowledged_watermarks),
       writer_(loop, key_values, context_.host_name,
               std::bind_front(&StoreSet::make_watermark, this),
               std::bind_front(&StoreSet::save_labels, this)),
@@ -75,7 +77,9 @@ void StoreSet::open_stores(metadata::Versioned<proto::HostWatermark> previous) {
   context_.previous = std::move(previous);
   watermark_ = context_.previous.record;
   watermark_.set_boot_count(watermark_.boot_count() + 1);
-  for (const proto::StoreWatermark& store : watermark_.stores()) {
+  evidence_ = RestartEvidence(watermark_, acknowledged_watermarks_);
+  for (proto::StoreWatermark& store : *watermark_.mutable_stores()) {
+    store.set_is_final(false);
     stores_.emplace(store.store_id(), nullptr);
   }
   for (StoreSlot& slot : slots_) slot.apply_event(kBootCounted);
@@ -97,7 +101,17 @@ void StoreSet::handle_slot_change(const StoreSlot& slot) {
 
 void StoreSet::record_store(const StoreSlot& slot) {
   const StoreWatermark stored = slot.get_watermark();
-  metadata::insert_store(watermark_, stored.store_id.value()).set_path(slot.get_path());
+  StoreHandle& store = *slot.get_store();
+  StoreContinuity continuity{
+      evidence_.take_intact_since(store.get_opened_watermark(), stored.boot_count)};
+  if (!acknowledged_watermarks_.empty()) {
+    const auto position = std::ranges::find(slots_, slot.get_path(), &StoreSlot::get_path);
+    continuity.acknowledged_watermark = &acknowledged_watermarks_[position - slots_.begin()];
+  }
+  store.set_continuity(continuity);
+  proto::StoreWatermark& entry = metadata::insert_store(watermark_, stored.store_id.value());
+  entry.set_path(slot.get_path());
+  entry.set_intact_since_boot_count(continuity.intact_since_boot_count);
   watermark_.set_boot_count(std::max(watermark_.boot_count(), stored.boot_count));
 
   erase_messages(*watermark_.mutable_directories(),
@@ -313,9 +327,28 @@ void StoreSet::close_stores(Callback<void()> done) {
   }
   for (auto& [id, store] : stores_) store = nullptr;
   on_change_();
+  for (StoreHandle* store : open_stores) write_final_watermark(*store);
   run_in_parallel(
       open_stores, [](StoreHandle* store, const auto& finish) { store->close_store(finish); },
       std::move(done));
+}
+
+// The store's thread has removed its members before it runs the task, so no reply follows.
+void StoreSet::write_final_watermark(StoreHandle& store) {
+  if (on_started_) return;  // The first watermark must list every store.
+  ++unwritten_final_count_;
+  store.run_task([](Store&, StatusCallback finish) { finish(absl::OkStatus()); },
+                 [this, &store](const absl::Status&) {
+                   const StoreWatermark last = store.get_summary().watermark;
+                   auto& entry = metadata::insert_store(watermark_, last.store_id.value());
+                   entry.set_log_position(last.log_position);
+                   entry.set_is_final(true);
+                   writer_.write_watermark([this] { --unwritten_final_count_; });
+                 });
+}
+
+void StoreSet::await_final_watermark(Callback<void()> done) {
+  unwritten_final_count_ == 0 ? done() : writer_.write_watermark(std::move(done));
 }
 
 absl::StatusOr<std::vector<StoreHandle*>> StoreSet::list_unchecked_stores() const {

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "node/cluster_id_watcher.h"
+#include "node/restart_evidence.h"
 #include "node/store_slot.h"
 #include "node/watermark_writer.h"
 #include "proto/host_control.pb.h"
@@ -22,9 +23,10 @@ namespace remora {
 class StoreSet final : private StoreSlot::Listener {
  public:
   // `on_change` runs when get_stores() or is_opening_complete() may have changed. The arguments
-  // outlive this object.
+  // outlive this object. See NodeOptions for `acknowledged_watermarks`.
   StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
-           std::span<DataDirectory* const> directories, Callback<void()> on_change);
+           std::span<DataDirectory* const> directories, Callback<void()> on_change,
+           std::span<StoreWatermark> acknowledged_watermarks = {});
 
   // Counts the boot and starts to open the stores. Waits for as long as etcd is unavailable. `done`
   // runs when the boot count is known: if etcd has no watermark, only once is_opening_complete().
@@ -48,6 +50,8 @@ class StoreSet final : private StoreSlot::Listener {
   // Takes every store out of service for the rest of this boot, and closes those that were in it.
   // `on_change` runs inside the call, and never afterwards. `done` may run inside it too.
   void close_stores(Callback<void()> done);
+  // `done` runs when etcd has the final watermarks of the closed stores, possibly inside the call.
+  void await_final_watermark(Callback<void()> done);
 
   // The labels record these two after the next refresh.
   void add_removed_host(Revision revision, const std::string& name) {
@@ -79,6 +83,7 @@ class StoreSet final : private StoreSlot::Listener {
   void handle_slot_change(const StoreSlot& slot) override;
   void record_store(const StoreSlot& slot);
   void record_unopened_stores();
+  void write_final_watermark(StoreHandle& store);
   bool is_omitted(const proto::HostWatermark::Directory& directory) const;
   absl::Status check_is_only_instance(const StoreSlot& slot) const;
   void remove_lost_stores();
@@ -94,11 +99,14 @@ class StoreSet final : private StoreSlot::Listener {
 
   BootContext context_;
   Callback<void()> on_change_;
+  std::span<StoreWatermark> acknowledged_watermarks_;
+  RestartEvidence evidence_;
   StatusCallback on_started_;
   proto::HostWatermark watermark_;  // To be written, with the positions of the open stores.
   std::deque<StoreSlot> slots_;
   HostStores stores_;
   int unpublished_count_ = 0;
+  int unwritten_final_count_ = 0;
   bool has_guests_ = false;
   bool is_updating_labels_ = false;
   Timer refresh_timer_{context_.loop};

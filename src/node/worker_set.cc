@@ -40,8 +40,9 @@ void WorkerSet::update_stores(const HostStores& stores) {
   const HostStores previous = std::exchange(stores_, stores);
   for (const auto& [id, store] : stores_) {
     if (const auto index = find_worker(rpc::Route::to_store(id)); index && !is_open(previous, id)) {
-      store->run_task([&worker = workers_[*index]](Store& opened, StatusCallback /*finish*/) {
-        worker.state->add_store(opened);
+      store->run_task([&worker = workers_[*index], continuity = store->get_continuity()](
+                          Store& opened, StatusCallback /*finish*/) {
+        worker.state->add_store(opened, continuity);
       });
     }
   }

@@ -10,7 +10,7 @@ from tests.integration.test_devices import run_or_skip
 from tests.integration.test_partial_recovery import list_member_hosts
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB, CommandError
-from tests.support.guest import BLOCK_BYTES, Guest, create_filled_guest, run_tool
+from tests.support.guest import Guest, create_filled_guest, run_tool
 from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -150,75 +150,6 @@ def test_sparse_replica_is_retained_while_another_member_is_down(cluster):
     cluster.restart(returning_host)
     time.sleep(3 * REPORT_VALIDITY_S)  # Covers two checks of the replica.
     assert "deleting replica" not in cluster.read_log(returning_host)
-
-
-def list_hosts_with_lost_writes(cluster):
-    return [condition["host"] for condition in cluster.run("status")["conditions"]
-            if condition["code"] == "writes_lost"]
-
-
-def roll_back_two_members(cluster, firewall, tmp_path):
-    """Returns the guest, and the stopped host that alone has its last writes."""
-    guest = create_filled_guest(cluster, MIB)
-    volume = guest.volume
-    volume.wait_until_converged()
-    absent_host, other_host = volume.get_remote_hosts()
-    rolled_back_hosts = ["host0", other_host]
-    # A spare that knew the commit point would make the volume wait for the write.
-    crashed_hosts = [*rolled_back_hosts, *list_member_hosts(volume, "spare")]
-    # Their watermarks in etcd would expose the rollback.
-    with firewall.separate_processes(rolled_back_hosts, ["etcd"]):
-        for host in rolled_back_hosts:
-            cluster.run(f"dev pause {host}")
-            run_tool("cp", "--archive", cluster.get_data_directory(host), tmp_path / host)
-            cluster.run(f"dev resume {host}")
-        for spare_host in crashed_hosts[2:]:
-            cluster.kill(spare_host)
-        guest.write()
-        guest.write()  # It carries the commit point of the first.
-        cluster.terminate(absent_host)
-        cluster.kill(*rolled_back_hosts)
-    for host in rolled_back_hosts:
-        cluster.run(f"dev wipe {host}")
-        run_tool("mv", "--no-target-directory", tmp_path / host, cluster.get_data_directory(host))
-    cluster.restart(*crashed_hosts)
-    guest.connect(guest.uri)
-    return guest, absent_host
-
-
-@pytest.mark.cluster(nodes=3, replacement_delay=3)
-def test_read_after_two_rollbacks_returns_the_last_write(cluster, firewall, tmp_path):
-    guest, _ = roll_back_two_members(cluster, firewall, tmp_path)
-    block = guest.handle.pread(BLOCK_BYTES, 0)
-    with expect_bug("N2"):
-        assert block == guest.expected[:BLOCK_BYTES]
-
-
-@pytest.mark.sanitized
-@pytest.mark.parametrize("is_replaced", [
-    pytest.param(True, marks=pytest.mark.cluster(nodes=5, replacement_delay=3)),
-    pytest.param(False, marks=pytest.mark.cluster(nodes=3, replacement_delay=3))])
-def test_abandoned_member_keeps_the_writes_that_two_rollbacks_lost(cluster, firewall, tmp_path,
-                                                                   is_replaced):
-    """N2"""
-    guest, absent_host = roll_back_two_members(cluster, firewall, tmp_path)
-    volume = guest.volume
-    old_block = guest.handle.pread(BLOCK_BYTES, 0)
-    assert old_block != guest.expected[:BLOCK_BYTES]
-    if is_replaced:
-        volume.wait_until_converged(excluded_host=absent_host)
-
-    cluster.restart(absent_host)
-    assert wait_until(lambda: list_hosts_with_lost_writes(cluster)) == [absent_host]
-    kill_hosts(cluster, absent_host)
-    cluster.restart(absent_host)
-    wait_until(lambda: list_hosts_with_lost_writes(cluster))
-    run_incomplete_salvage(volume, f"--lost-writes --output {tmp_path}/db.raw")
-    assert (tmp_path / "db.raw").read_bytes() == guest.expected
-    if is_replaced:
-        volume.run("detach")
-        volume.run("delete")
-        cluster.wait_until_empty(absent_host)
 
 
 def block_repair_with_retained_replica(cluster):

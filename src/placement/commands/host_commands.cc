@@ -102,28 +102,30 @@ void HostCommands::execute_if_unchanged(const std::string& host, Revision revisi
 
 void HostCommands::remove_host(const proto::NamedHostRequest& request, const CommandLimits& limits,
                                ReadinessReply done) {
-  context_.monitor.refresh_host(request.host(), [this, request, deadline = limits.deadline,
-                                                 done = std::move(done)](
-                                                    absl::StatusOr<const HostView*> found) mutable {
-    const HostView& host = context_.hosts.get_host(request.host());
-    if (absl::IsNotFound(found.status()) && host.is_retiring) return done(make_ready_result());
-    if (!found.ok()) return done(found.status());
-    const auto unregister_host = [this, &host, deadline](const VersionedPolicy& policy,
-                                                         ReadinessReply done) {
-      if (!policy.record.is_retiring()) {
-        return done(absl::AbortedError(fmt::format("host '{}' was undrained", host.name)));
-      }
-      unregister_if_empty(host, policy.revision, deadline, std::move(done));
-    };
-    const auto check_policy = [this, &host, unregister_host](const proto::Empty&,
+  context_.monitor.refresh_host(
+      request.host(), [this, request, deadline = limits.deadline,
+                       done = std::move(done)](absl::StatusOr<const HostView*> found) mutable {
+        const HostView& host = context_.hosts.get_host(request.host());
+        if (absl::IsNotFound(found.status()) && host.is_retiring) return done(make_ready_result());
+        if (!found.ok()) return done(found.status());
+        const auto unregister_host = [this, &host, deadline](const VersionedPolicy& policy,
                                                              ReadinessReply done) {
-      read_policy(host.name, on_success(std::move(done), unregister_host));
-    };
-    if (request.is_repeated()) return check_policy({}, std::move(done));
-    change_policy(
-        host.name, deadline, [](proto::HostPolicy& policy) { policy = make_policy(true, true); },
-        on_success(std::move(done), check_policy));
-  });
+          if (!policy.record.is_retiring()) {
+            return done(absl::AbortedError(fmt::format("host '{}' was undrained", host.name)));
+          }
+          unregister_if_empty(host, policy.revision, deadline, std::move(done));
+        };
+        const auto check_policy = [this, &host, unregister_host](const proto::Empty&,
+                                                                 ReadinessReply done) {
+          read_policy(host.name, on_success(std::move(done), unregister_host));
+        };
+        if (request.is_repeated()) return check_policy({}, std::move(done));
+        const auto retire_host = [is_down = !host.is_up](proto::HostPolicy& policy) {
+          policy = make_policy(true, true);
+          policy.set_is_declared_lost(is_down);
+        };
+        change_policy(host.name, deadline, retire_host, on_success(std::move(done), check_policy));
+      });
 }
 
 proto::HostReadiness HostCommands::check_removal(const HostView& host) const {

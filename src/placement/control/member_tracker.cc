@@ -34,7 +34,6 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
   };
   update_exclusions(hosts, has_passed, result.history);
   result.history.unverified_members = update_verifications(record, report, now, has_passed);
-  result.history.overdue_members = update_awaited_members(report, now, has_passed);
   result.history.slow_members = update_slow_members(report, now, has_passed);
 
   std::map<ReplicaId, Observation> previous = std::exchange(observations_, {});
@@ -119,20 +118,6 @@ std::set<ReplicaId> MemberTracker::update_verifications(const proto::VolumeRecor
     unverified_members.insert(id);
   }
   return unverified_members;
-}
-
-// A maintenance grant does not extend this delay, because the guest waits for it.
-std::set<ReplicaId> MemberTracker::update_awaited_members(const proto::OwnedVolumeReport* report,
-                                                          Instant now, DeadlineCheck has_passed) {
-  std::map<ReplicaId, Instant> previous = std::exchange(await_start_times_, {});
-  if (report == nullptr) return {};
-  std::set<ReplicaId> overdue_members;
-  for (const uint64_t value : report->awaited_replica_ids()) {
-    const ReplicaId id(value);
-    const Instant since = await_start_times_[id] = previous.try_emplace(id, now).first->second;
-    if (has_passed(since + replacement_delay_)) overdue_members.insert(id);
-  }
-  return overdue_members;
 }
 
 std::set<ReplicaId> MemberTracker::update_slow_members(const proto::OwnedVolumeReport* report,

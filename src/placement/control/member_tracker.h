@@ -68,15 +68,12 @@ class MemberTracker {
   std::set<ReplicaId> update_verifications(const proto::VolumeRecord& record,
                                            const proto::OwnedVolumeReport* report, Instant now,
                                            DeadlineCheck has_passed);
-  std::set<ReplicaId> update_awaited_members(const proto::OwnedVolumeReport* report, Instant now,
-                                             DeadlineCheck has_passed);
   std::set<ReplicaId> update_slow_members(const proto::OwnedVolumeReport* report, Instant now,
                                           DeadlineCheck has_passed);
   Instant start_exclusion(Instant now);
 
   Duration replacement_delay_;
   std::map<ReplicaId, Observation> observations_;
-  std::map<ReplicaId, Instant> await_start_times_;
   std::map<ReplicaId, Instant> slow_deadlines_;  // Instant::max() while it is reported.
   std::map<std::string, Instant> exclusion_deadlines_;
   std::map<ReplicaId, Verification> verifications_;

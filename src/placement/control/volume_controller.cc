@@ -37,10 +37,9 @@ int count_reachable_members(const proto::VolumeRecord& record, const HostTable& 
       record.members(), [&](const proto::Member& member) { return is_reachable(member, hosts); }));
 }
 
-// A takeover waits for an absent member if the others have restarted, in case they were rolled
-// back. It stops after the replacement delay: a loss then takes two rollbacks. With two absent
-// members one rollback is enough, so the wait ends only if neither can return. A store that is
-// missing, unresponsive or failed can.
+// An awaited member may have the only copy of an acknowledged write, so no timeout ends the wait:
+// only the loss of its store, or the operator. A store that is missing, unresponsive or failed can
+// return.
 bool may_abandon_awaited_members(const VolumeLayout& layout,
                                  const proto::OwnedVolumeReport& report) {
   const auto count_awaited_hosts = [&](auto predicate) {
@@ -50,12 +49,9 @@ bool may_abandon_awaited_members(const VolumeLayout& layout,
     });
   };
   const int host_count = count_awaited_hosts([](const MemberView&) { return true; });
-  const auto is_expected = [&](const MemberView& member) {
+  const auto is_expected = [](const MemberView& member) {
     const HostView& host = *member.host;
-    const bool is_overdue = member.is_lost || host.is_absent ||
-                            layout.get_history().overdue_members.contains(member.id);
-    const bool is_removed = host.is_retiring && (!host.is_up || is_overdue);
-    return !host.has_lost(*member.entry) && !is_removed && (host_count > 1 || !is_overdue);
+    return !host.has_lost(*member.entry) && (host.is_up || !host.is_declared_lost);
   };
   return host_count > 0 && host_count < kCopyCount && count_awaited_hosts(is_expected) == 0;
 }
@@ -185,13 +181,13 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
     return {};
   if (condition_.is_stalled()) wait_reason_ = layout.describe_stall();
   if (!member_call_.is_ready(volume.revision)) return {};
+  if (report != nullptr && may_abandon_awaited_members(layout, *report)) {
+    abandon_awaited_members(volume, *report);
+    return {};
+  }
   if (is_awaiting_restarts(context_, layout)) {
     wait_reason_ = "many hosts have just restarted";
     recheck_timer_.start(kRestartRetryDelay, [this] { request_run_(); });
-    return {};
-  }
-  if (report != nullptr && may_abandon_awaited_members(layout, *report)) {
-    abandon_awaited_members(volume, *report);
     return {};
   }
 

@@ -138,13 +138,24 @@ bool VolumeLayout::is_stalled() const {
 std::string VolumeLayout::describe_stall() const {
   if (is_takeover_waiting()) {
     std::string reason = "the takeover waits for members that may hold the latest writes";
+    const auto is_awaited = [this](const MemberView& member) {
+      return std::ranges::count(report_->awaited_replica_ids(), member.id.value()) != 0;
+    };
     for (const MemberView& member : members_) {
-      if (std::ranges::count(report_->awaited_replica_ids(), member.id.value()) == 0) continue;
+      if (!is_awaited(member)) continue;
       reason +=
           fmt::format("; {} (store {:016x}) {}: {}", member.host->name, member.entry->store_id(),
                       member.describe_outage(), describe_takeover_remedy(member));
     }
-    return reason + "; if none can return, see `remora volume salvage`";
+    const int awaited_host_count = count_hosts(is_awaited);
+    if (awaited_host_count < kCopyCount) {
+      reason += fmt::format(
+          "; the wait has no timeout, and a removal or discard loses the last acknowledged writes "
+          "if {} rolled back",
+          awaited_host_count == 1 ? "two restarted members' disks were"
+                                  : "a restarted member's disk was");
+    }
+    return reason + "; if three members are lost, see `remora volume salvage`";
   }
   if (!is_stalled()) return "";
   std::string reason = "writes wait: fewer than three hosts accept them";

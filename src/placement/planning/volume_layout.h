@@ -25,7 +25,6 @@ struct MemberHistory {
   std::set<ReplicaId> unverified_members;
   std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
   std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
-  std::set<ReplicaId> overdue_members;  // A takeover has awaited them for the replacement delay.
   std::set<ReplicaId> offline_spares;   // Out of service for some seconds, without a grant.
   std::set<ReplicaId> slow_members;     // The owner has recently reported that they delay commits.
   uint64_t partial_removal_count = 0;   // Refused removals with counts_partial_copies, in a row.

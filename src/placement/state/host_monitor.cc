@@ -47,6 +47,7 @@ HostMonitor::HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store
             update_view(get_host_name(key), [&](HostView& host) {
               host.is_draining = current != nullptr && current->record.is_draining();
               host.is_retiring = current != nullptr && current->record.is_retiring();
+              host.is_declared_lost = host.is_retiring && current->record.is_declared_lost();
             });
           },
           [this] { events_.on_cache_update(); }),

@@ -120,7 +120,7 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
 
 std::vector<uint64_t> HostView::encode_planning_state() const {
   std::vector<uint64_t> state{boot_count,  is_up,       is_awaiting_poll, is_absent,
-                              is_draining, is_retiring, has_space()};
+                              is_draining, is_retiring, is_declared_lost, has_space()};
   for (const StoreView& store : stores) {
     state.insert(state.end(), {store.id.value(), store.is_failed, store.missing_since.has_value(),
                                store.is_absent, store.is_copy_blocked, store.is_nearly_full,

@@ -38,10 +38,19 @@ absl::Status make_lost_writes_error() {
 Member::Member(MemberContext& context, Replica& replica, bool is_unconfirmed)
     : context_(context),
       replica_(replica),
-      is_unconfirmed_(is_unconfirmed),
+      is_intact_(load_record(replica).confirmed_boot_count() >=
+                 context.continuity.intact_since_boot_count),
       direct_successor_(load_record(replica).direct_successor()),
       fill_source_(replica, context.send_throttle),
-      fill_target_(context.host, context.store, replica, context.receive_throttle) {}
+      fill_target_(context.host, context.store, replica, context.receive_throttle) {
+  if (!is_unconfirmed) confirm_replica();
+}
+
+void Member::confirm_replica() {
+  is_unconfirmed_ = false;
+  if (!std::exchange(is_intact_, true))
+    store_confirmation(replica_, context_.store.get_watermark().boot_count);
+}
 
 absl::Status Member::admit_sender(Epoch sender_epoch) {
   if (sender_epoch < replica_.get_promised_epoch()) {
@@ -99,6 +108,7 @@ void Member::finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error, I
     return responder.fail(absl::InvalidArgumentError("record data does not match its checksums"));
   }
   if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+  context_.record_acknowledgement();
   responder.reply({view_struct(AppendReply{lacks_space(), record_activity(now)})});
 }
 
@@ -238,7 +248,7 @@ void Member::handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Respo
   if (request.confirm_boot_count() == context_.host.boot_count &&
       (replica_.get_coverage().get_complete_through() >= confirm_through ||
        trimmed_through_ >= confirm_through)) {
-    is_unconfirmed_ = false;
+    confirm_replica();
   }
   reply_when_durable(make_report().encode(), std::move(responder));
 }
@@ -298,6 +308,7 @@ ReplicaReport Member::make_report() const {
           .release = replica_.get_release(),
           .is_damaged = !replica_.get_damaged_blocks().empty(),
           .is_unconfirmed = is_unconfirmed_,
+          .is_intact = is_intact_,
           .is_nearly_full = lacks_space(),
           .needs_hot_chunks = fill_target_.needs_hot_chunks(),
           .boot_count = context_.host.boot_count,
@@ -307,11 +318,12 @@ ReplicaReport Member::make_report() const {
 
 template <class Message>
 void Member::reply_when_durable(Message message, rpc::Responder responder) {
-  replica_.flush(
-      [message = std::move(message), responder = std::move(responder)](IoError error) mutable {
-        if (error != IoError::kNone) return responder.fail(convert_to_status(error));
-        responder.reply(message);
-      });
+  replica_.flush(lifetime_.guard([this, message = std::move(message),
+                                  responder = std::move(responder)](IoError error) mutable {
+    if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+    context_.record_acknowledgement();
+    responder.reply(message);
+  }));
 }
 
 }  // namespace remora

@@ -4,6 +4,7 @@
 #include "replication/member/fill_source.h"
 #include "replication/member/fill_target.h"
 #include "replication/member/sharing_detector.h"
+#include "replication/member/store_continuity.h"
 #include "replication/protocol/latency_meter.h"
 #include "replication/protocol/wire.h"
 #include "replication/record/replica_report.h"
@@ -12,9 +13,16 @@ namespace remora {
 
 // What the members of one store share.
 struct MemberContext {
+  // Call before a reply that depends on the store's durable state.
+  void record_acknowledgement() const {
+    if (continuity.acknowledged_watermark != nullptr)
+      *continuity.acknowledged_watermark = store.get_watermark();
+  }
+
   HostContext& host;
   Store& store;
   CopyRateController copy_rate;
+  StoreContinuity continuity{};
   SharingDetector sharing{};
   CopyThrottle receive_throttle{host.loop, copy_rate};
   CopyThrottle send_throttle{host.loop, copy_rate, CopyThrottle::Direction::kSend};
@@ -54,6 +62,7 @@ class Member {
   // Returns whether another replica of the store is active too.
   bool record_activity(Instant now);
   void note_commit_epoch(Epoch epoch);
+  void confirm_replica();
   bool lacks_space() const;
   void read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
@@ -65,8 +74,8 @@ class Member {
 
   MemberContext& context_;
   Replica& replica_;
-  // The store may have been rolled back unnoticed, so a takeover does not trust this replica alone.
-  bool is_unconfirmed_;
+  bool is_unconfirmed_ = true;  // No owner has found it current in this boot.
+  bool is_intact_;              // Otherwise the store may have been rolled back unnoticed.
   bool has_lost_writes_ = false;
   proto::Successor direct_successor_;  // Of the stored record.
   Instant last_heartbeat_time_ = context_.host.loop.get_time();

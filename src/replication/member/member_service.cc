@@ -17,11 +17,13 @@ std::optional<DeletedReplica> find_marker(const Store& store, ReplicaId id) {
 
 }  // namespace
 
-MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rates)
+MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rates,
+                             StoreContinuity continuity)
     : host_(host),
       store_id_(store.get_watermark().store_id),
-      context_{host, store, {host.loop, copy_rates}},
+      context_{host, store, {host.loop, copy_rates}, continuity},
       orphans_(host, store, std::bind_front(&MemberService::delete_member, this)) {
+  context_.record_acknowledgement();
   discard_unfinished_volume_markers(store);
   for (Replica* replica : store.get_replicas()) {
     members_[replica->get_info().id] =

@@ -18,7 +18,7 @@ namespace remora {
 class MemberService {
  public:
   // Every replica in `store` must already have its promised epoch raised to the recorded one.
-  MemberService(HostContext& host, Store& store, CopyRates copy_rates);
+  MemberService(HostContext& host, Store& store, CopyRates copy_rates, StoreContinuity continuity);
 
   rpc::Server& get_server() { return server_; }
   MemberContext& get_context() { return context_; }

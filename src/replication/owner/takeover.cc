@@ -42,12 +42,13 @@ bool Takeover::is_missing(const MemberLink& link) const {
 }
 
 // Each commit that the record does not show is on three hosts, so one of them has replied unless
-// three are missing. An unconfirmed reply may come from a store that was rolled back, so its host
-// counts as missing too, for as long as waiting can bring another reply.
+// three are missing. A reply that is not intact may come from a store that was rolled back, so its
+// host counts as missing too, for as long as waiting can bring another reply.
 bool Takeover::has_enough_replies() const {
   std::set<std::string_view> counted_hosts;
   std::set<std::string_view> missing_hosts;
-  int unconfirmed_count = 0;
+  int suspect_count = 0;
+  bool has_confirmed_reply = false;
   bool can_missing_member_reply = false;
   for (const auto& link : links_) {
     const ReplicaId id = link->address.replica_id;
@@ -57,16 +58,18 @@ bool Takeover::has_enough_replies() const {
       missing_hosts.insert(link->member.host());
       can_missing_member_reply |= !is_store_lost(*link) && !ignored_members_.contains(id) &&
                                   !abandoned_members_.contains(id);
-    } else if (link->session.report->is_unconfirmed) {
-      ++unconfirmed_count;
+    } else {
+      if (!link->session.report->is_intact) ++suspect_count;
+      has_confirmed_reply |= !link->session.report->is_unconfirmed;
     }
   }
   // Only a trusted reply can show that a record with fewer than three counted members is outdated.
   const auto missing_limit = std::min<ptrdiff_t>(kCopyCount, std::ssize(counted_hosts));
+  // etcd may have been restored while all these hosts were off, so that none has noticed.
+  if (!has_confirmed_reply) suspect_count = std::max(suspect_count, 1);
   // With a recorded end, the replies only have to show that etcd is not outdated.
-  if (is_opened_epoch_closed(record_)) unconfirmed_count = std::min(unconfirmed_count, 1);
-  return std::ssize(missing_hosts) + (can_missing_member_reply ? unconfirmed_count : 0) <
-         missing_limit;
+  if (is_opened_epoch_closed(record_)) suspect_count = std::min(suspect_count, 1);
+  return std::ssize(missing_hosts) + (can_missing_member_reply ? suspect_count : 0) < missing_limit;
 }
 
 void Takeover::abandon_member(ReplicaId id) {

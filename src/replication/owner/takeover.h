@@ -19,7 +19,8 @@ class Takeover {
 
   // Call after every report and link failure.
   void advance_seal();
-  // Stops expecting a reply from a member whose host the cluster has given up.
+  // Stops expecting a reply from a member whose store is lost, or whose host the operator has
+  // declared lost.
   void abandon_member(ReplicaId id);
   // True if the member has failed to answer, and the seal lacks replies.
   bool is_awaited(const MemberLink& link) const;

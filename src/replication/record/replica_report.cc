@@ -12,6 +12,7 @@ absl::StatusOr<ReplicaReport> ReplicaReport::decode(const proto::ReplicaReport& 
                        .release = decode_release(message.release()),
                        .is_damaged = message.is_damaged(),
                        .is_unconfirmed = message.is_unconfirmed(),
+                       .is_intact = message.is_intact(),
                        .is_nearly_full = message.is_nearly_full(),
                        .needs_hot_chunks = message.needs_hot_chunks(),
                        .boot_count = message.boot_count(),
@@ -37,6 +38,7 @@ proto::ReplicaReport ReplicaReport::encode() const {
   *message.mutable_release() = encode_release(release);
   message.set_is_damaged(is_damaged);
   message.set_is_unconfirmed(is_unconfirmed);
+  message.set_is_intact(is_intact);
   message.set_is_nearly_full(is_nearly_full);
   message.set_needs_hot_chunks(needs_hot_chunks);
   message.set_boot_count(boot_count);

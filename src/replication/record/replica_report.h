@@ -18,6 +18,7 @@ struct ReplicaReport {
   Release release;
   bool is_damaged = false;
   bool is_unconfirmed = false;
+  bool is_intact = false;
   bool is_nearly_full = false;
   bool needs_hot_chunks = false;
   uint64_t boot_count = 0;

@@ -91,6 +91,7 @@ proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
   keep_latest_claim(older.record(), merged);
   keep_latest_claim(older.claim(), merged);
   merged.set_commit_epoch(stored.commit_epoch());
+  merged.set_confirmed_boot_count(stored.confirmed_boot_count());
   return merged;
 }
 
@@ -115,6 +116,12 @@ void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t r
 void store_commit_epoch(Replica& replica, Epoch epoch) {
   proto::VersionedRecord stored = decode_label(replica.get_label());
   if (raise_commit_epoch(stored, epoch)) replica.set_label(stored.SerializeAsString());
+}
+
+void store_confirmation(Replica& replica, uint64_t boot_count) {
+  proto::VersionedRecord stored = decode_label(replica.get_label());
+  stored.set_confirmed_boot_count(boot_count);
+  replica.set_label(stored.SerializeAsString());
 }
 
 }  // namespace remora

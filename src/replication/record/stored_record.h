@@ -34,5 +34,7 @@ void store_record(Replica& replica, const proto::VersionedRecord& copy);
 void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t revision);
 // Call before applying a commit point of `epoch`, so that has_lost_writes() can attribute it.
 void store_commit_epoch(Replica& replica, Epoch epoch);
+// Records that the replica is confirmed in its store's boot `boot_count`.
+void store_confirmation(Replica& replica, uint64_t boot_count);
 
 }  // namespace remora
