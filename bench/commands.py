@@ -20,6 +20,14 @@ DATA_TIMEOUT_S = 600
 class BenchmarkError(Exception):
     """A program failed or a wait timed out."""
 
+    stdout = ""
+
+    def get_error_code(self) -> str | None:
+        """Returns `error.code` from the JSON output of the CLI."""
+        with contextlib.suppress(ValueError, KeyError):
+            return str(json.loads(self.stdout)["error"]["code"])
+        return None
+
 
 def make_command(program: Path | str, arguments: str, *suffix: object) -> list[str]:
     """Splits `arguments` at whitespace. Each element of `suffix` stays one argument."""
@@ -35,7 +43,11 @@ def check_exit_status(command: Sequence[str], exit_status: int, error_text: str 
 def run_command(command: Sequence[str]) -> str:
     """Returns stdout."""
     result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
-    check_exit_status(command, result.returncode, result.stderr)
+    try:
+        check_exit_status(command, result.returncode, result.stderr)
+    except BenchmarkError as error:
+        error.stdout = result.stdout
+        raise
     return result.stdout
 
 

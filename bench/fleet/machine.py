@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import re
 import ssl
 import sys
 import time
@@ -19,7 +18,7 @@ from bench.commands import BenchmarkError, run_remora
 # Longer than any injected fault.
 RETRY_TIMEOUT_S = 180
 RETRY_INTERVAL_S = 0.5
-PERMANENT_ERROR_PATTERN = re.compile("does not exist|unknown host|may not")
+PERMANENT_ERROR_CODES = ("not_found", "permission_denied")
 
 Item = TypeVar("Item")
 
@@ -88,9 +87,10 @@ class Machine:
             try:
                 return run_remora(self.remora_path, arguments, *suffix, "--cluster", directory)
             except BenchmarkError as error:
-                if "already exists" in str(error):  # An earlier attempt lost only its reply.
+                code = error.get_error_code()
+                if code == "already_exists":  # An earlier attempt lost only its reply.
                     return None
-                if PERMANENT_ERROR_PATTERN.search(str(error)) or time.monotonic() > deadline:
+                if code in PERMANENT_ERROR_CODES or time.monotonic() > deadline:
                     raise
                 print(time.strftime("%T"), error, file=sys.stderr)
                 self.record_sample("failed_command_count")

@@ -1,5 +1,6 @@
 #include "backup/slice_reader.h"
 
+#include "base/error.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
 
@@ -88,7 +89,7 @@ void SliceReader::request_slice(Cursor& cursor) {
         !listener_.handle_slice(cursor.blocks.begin, *slice, data)) {
       context_.stall_cause = fmt::format(
           "cannot read block {} of volume '{}': {}", cursor.blocks.begin, record_.name(),
-          slice.ok() ? "the member lacks committed writes" : slice.status().ToString());
+          slice.ok() ? "the member lacks committed writes" : format_status(slice.status()));
       source.retry_time =
           context_.loop.get_time() + (slice.ok() ? kRetryDelay : kFailedSourceDelay);
       if (absl::IsDataLoss(slice.status())) {

@@ -9,14 +9,19 @@
 
 #include "base/check.h"
 #include "io/cross_thread.h"
+#include "network/connection_errors.h"
 #include "network/sockets.h"
 #include "tls/certificates.h"
 
 namespace remora {
 namespace {
 
+absl::Status make_certificate_error(std::string_view message) {
+  return make_typed_error(absl::StatusCode::kUnavailable, kCertificateRejected, message);
+}
+
 // `ssl_error` and `error_number` are the results of SSL_get_error() and errno.
-std::string describe_handshake_error(const SSL* ssl, int ssl_error, int error_number) {
+absl::Status make_handshake_error(const SSL* ssl, int ssl_error, int error_number) {
   const std::string openssl_error = consume_openssl_error();
   const auto verify_result = SSL_get_verify_result(ssl);
   switch (verify_result) {
@@ -25,14 +30,17 @@ std::string describe_handshake_error(const SSL* ssl, int ssl_error, int error_nu
     case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY:
     case X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT:
     case X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN:
-      return "the peer's certificate is from another cluster (unknown certificate authority)";
+      return make_certificate_error(
+          "the peer's certificate is from another cluster (unknown certificate authority)");
     default:
-      return fmt::format("the peer's certificate is invalid: {}",
-                         X509_verify_cert_error_string(verify_result));
+      return make_certificate_error(fmt::format("the peer's certificate is invalid: {}",
+                                                X509_verify_cert_error_string(verify_result)));
   }
-  if (ssl_error == SSL_ERROR_SSL) return "TLS handshake failed: " + openssl_error;
-  if (error_number == 0) return "connection closed by the peer";
-  return std::generic_category().message(error_number);
+  if (ssl_error == SSL_ERROR_SSL)
+    return absl::UnavailableError("TLS handshake failed: " + openssl_error);
+  if (error_number == 0) return absl::UnavailableError("connection closed by the peer");
+  const absl::Status error = absl::UnavailableError(std::generic_category().message(error_number));
+  return error_number == ECONNREFUSED ? set_reason(error, kConnectionRefused) : error;
 }
 
 // A failure inside the handshake tells the peer its cause, in a TLS alert.
@@ -64,7 +72,7 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
     if (socket.ok()) {
       handshake.attach_socket(*std::move(socket));
     } else {
-      handshake.fail(std::string(socket.status().message()));
+      handshake.fail(absl::UnavailableError(socket.status().message()));
     }
   }
 
@@ -87,7 +95,9 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
       SSL_set_accept_state(ssl);
     }
     owner_.reactor_->add_descriptor(connection_.socket.get(), EPOLLOUT, *this);
-    timer_.start(kTimeout, [this] { fail(fmt::format("timed out after {}s", kTimeout / 1s)); });
+    timer_.start(kTimeout, [this] {
+      fail(absl::UnavailableError(fmt::format("timed out after {}s", kTimeout / 1s)));
+    });
   }
 
   // A failed TCP connection surfaces as the error of the first write.
@@ -103,7 +113,7 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
       owner_.reactor_->modify_descriptor(
           connection_.socket.get(), ssl_error == SSL_ERROR_WANT_READ ? EPOLLIN : EPOLLOUT, *this);
     } else {
-      fail(describe_handshake_error(ssl, ssl_error, error_number));
+      fail(make_handshake_error(ssl, ssl_error, error_number));
     }
   }
 
@@ -111,23 +121,25 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
     const X509* certificate = SSL_get0_peer_certificate(connection_.ssl.get());
     connection_.peer = get_certificate_identity(certificate);
     if (request_.expected_peer_name && *request_.expected_peer_name != connection_.peer.name) {
-      fail(fmt::format(R"(the peer's certificate names "{}", but "{}" was expected)",
-                       connection_.peer.name, *request_.expected_peer_name));
+      fail(make_certificate_error(
+          fmt::format(R"(the peer's certificate names "{}", but "{}" was expected)",
+                      connection_.peer.name, *request_.expected_peer_name)));
       return;
     }
     if (owner_.revocations_) {
       auto registration =
           owner_.revocations_->register_socket(get_key_id(certificate), connection_.socket.get());
-      if (!registration.ok()) return fail(std::string(registration.status().message()));
+      if (!registration.ok())
+        return fail(make_certificate_error(std::string(registration.status().message())));
       connection_.registration = *std::move(registration);
     }
     stop_watching_socket();
     finish(std::move(connection_));
   }
 
-  void fail(const std::string& cause) {
+  void fail(const absl::Status& cause) {
     stop_watching_socket();
-    finish(absl::UnavailableError(request_.error_prefix + ": " + cause));
+    finish(set_message(cause, request_.error_prefix + ": " + std::string(cause.message())));
   }
 
   void stop_watching_socket() {

@@ -1,9 +1,12 @@
 #include "network/tls_session.h"
 
+#include <openssl/err.h>
+
 #include <algorithm>
 #include <cstring>
 
 #include "base/check.h"
+#include "network/connection_errors.h"
 
 namespace remora {
 namespace {
@@ -11,7 +14,11 @@ namespace {
 constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 
 absl::Status make_tls_error() {
-  return absl::UnavailableError("TLS connection failed: " + consume_openssl_error());
+  // In TLS 1.3, a client learns of its certificate's rejection only after its handshake.
+  const bool is_rejected = ERR_GET_REASON(ERR_peek_error()) == SSL_R_TLSV1_ALERT_UNKNOWN_CA;
+  const absl::Status error =
+      absl::UnavailableError("TLS connection failed: " + consume_openssl_error());
+  return is_rejected ? set_reason(error, kCertificateRejected) : error;
 }
 
 }  // namespace

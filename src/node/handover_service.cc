@@ -19,17 +19,12 @@ Owner* find_source(AttachmentTable& attachments, uint64_t source_id, uint64_t su
   return nullptr;
 }
 
-// A destination takes kAborted as proof that the volume was released to it.
-absl::Status convert_owner_error(const absl::Status& status) {
-  return absl::IsAborted(status) ? absl::UnavailableError(status.message()) : status;
-}
-
 void prepare_handover(const HostContext& host, Owner& owner,
                       const proto::PrepareHandoverRequest& request, rpc::Responder responder) {
   owner.get_closer().prepare_handover(
       request, get_deadline(host, request),
       [&host, &owner, responder = std::move(responder)](const absl::Status& status) mutable {
-        if (!status.ok()) return responder.fail(convert_owner_error(status));
+        if (!status.ok()) return responder.fail(status);
         proto::PrepareHandoverResponse response;
         response.set_record_revision(owner.get_record_revision());
         *response.mutable_time() = get_host_time(host);
@@ -41,7 +36,7 @@ void release_volume(Owner& owner, const proto::ReleaseRequest& request, rpc::Res
   owner.get_closer().release_to_successor(
       request,
       [responder = std::move(responder)](absl::StatusOr<proto::ReleaseResponse> response) mutable {
-        if (!response.ok()) return responder.fail(convert_owner_error(response.status()));
+        if (!response.ok()) return responder.fail(response.status());
         responder.reply(*response);
       });
 }

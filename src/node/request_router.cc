@@ -1,5 +1,6 @@
 #include "node/request_router.h"
 
+#include "base/error.h"
 #include "proto/attachments.pb.h"
 #include "proto/backup.pb.h"
 #include "proto/volumes.pb.h"
@@ -112,7 +113,9 @@ void RequestRouter::forward_call(const rpc::Route& route, const rpc::RawMethod& 
       .first->second.call_raw(method, request, rpc::kNoTimeout,
                               [responder = std::move(responder)](const absl::Status& status,
                                                                  rpc::Payload reply) mutable {
-                                status.ok() ? responder.reply(reply) : responder.fail(status);
+                                status.ok()
+                                    ? responder.reply(reply)
+                                    : responder.fail(set_outcome(status, get_outcome(status)));
                               });
 }
 

@@ -9,6 +9,7 @@
 #include "replication/protocol/command_deadline.h"
 #include "replication/record/ownership_state.h"
 #include "replication/record/record_changes.h"
+#include "rpc/peer_errors.h"
 
 namespace remora {
 namespace {
@@ -283,7 +284,7 @@ void VolumeCommands::cancel_migration(const proto::HostCancelRequest& request,
   Attachment* attachment = find_live_attachment(volume.record.attachment());
   const AttachmentId successor_id(request.observed_ownership().successor_id());
   if (attachment == nullptr ||
-      absl::IsAborted(attachment->get_serving_owner(successor_id).status()))
+      has_reason(attachment->get_serving_owner(successor_id).status(), rpc::kVolumeReleased))
     return responder.fail(make_released_error(host_, volume.record));
   const absl::Status ownership_status = check_command_is_current(host_, request, volume.record);
   if (volume.record.has_successor() && !ownership_status.ok())

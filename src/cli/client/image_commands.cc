@@ -1,7 +1,6 @@
 #include "cli/client/image_commands.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
@@ -18,6 +17,7 @@
 #include "cli/client/qemu_img.h"
 #include "config/sizes.h"
 #include "metadata/volume_settings.h"
+#include "network/sockets.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
 #include "proto/host_control.pb.h"
@@ -140,16 +140,20 @@ absl::Status detach_transfer(PlacementClient& client, const std::string& name, u
   return client.call_idempotent(rpc::kDetachVolume, request).status();
 }
 
-absl::Status copy_image(const std::string& title, const ImageArguments& arguments,
-                        const std::vector<std::string>& conversion) {
+absl::Status copy_image(const std::string& title, const std::vector<std::string>& conversion) {
   ProgressBar bar(title);
   absl::Status status = convert_image(conversion, [&](double fraction) {
     bar.set_fraction(fraction);
     return is_interrupted() ? absl::CancelledError("interrupted") : absl::OkStatus();
   });
   if (status.ok()) bar.set_fraction(1);
-  if (!absl::StrContains(status.message(), "Failed to connect")) return status;
-  return describe_connection_failure(status, arguments.host);
+  return status;
+}
+
+// qemu-img has the same exit status for this failure as for any other.
+absl::Status check_socket_access(const std::string& uri, const std::string& host) {
+  const absl::Status status = open_unix_connection(get_nbd_socket(uri)).status();
+  return status.ok() ? status : describe_connection_failure(status, host);
 }
 
 // Errors name `arguments.path` instead of `image.descriptor_path`.
@@ -159,11 +163,12 @@ absl::Status copy_source(const std::string& title, const ImageArguments& argumen
   std::vector<std::string> conversion = target_options;
   conversion.insert(conversion.end(), {"-f", image.format, "-n", "--target-is-zero", "-W",
                                        image.descriptor_path, target});
-  return replace_descriptor_path(copy_image(title, arguments, conversion), arguments, image);
+  return replace_descriptor_path(copy_image(title, conversion), arguments, image);
 }
 
 absl::Status copy_to_zeroed_volume(const std::string& title, const ImageArguments& arguments,
                                    const SourceImage& image, const std::string& uri) {
+  REMORA_RETURN_IF_ERROR(check_socket_access(uri, arguments.host));
   return copy_source(title, arguments, image, {"-O", "raw"}, uri);
 }
 
@@ -293,9 +298,9 @@ absl::Status copy_volume_to_file(PlacementClient& client, const ImageArguments& 
   // A transfer may attach an incomplete volume, and a restore may have failed since the last check.
   REMORA_ASSIGN_OR_RETURN(const auto volume, get_volume_status(client, arguments.name));
   if (volume.is_importing()) return backup::make_importing_error(arguments.name);
-  REMORA_RETURN_IF_ERROR(
-      copy_image("Exporting", arguments,
-                 {"-f", "raw", "-O", arguments.format, uri, file.get_temporary_path()}));
+  REMORA_RETURN_IF_ERROR(check_socket_access(uri, arguments.host));
+  REMORA_RETURN_IF_ERROR(copy_image(
+      "Exporting", {"-f", "raw", "-O", arguments.format, uri, file.get_temporary_path()}));
   if (arguments.format == "qcow2") {
     REMORA_ASSIGN_OR_RETURN(const auto image, inspect_image(file.get_temporary_path(), "qcow2"));
     REMORA_RETURN_IF_ERROR(write_export_header(file, {.point = {.size_bytes = image.size_bytes}},

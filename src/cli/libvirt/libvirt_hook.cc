@@ -1,6 +1,5 @@
 #include "cli/libvirt/libvirt_hook.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
@@ -21,6 +20,7 @@
 #include "cli/libvirt/parallel_volumes.h"
 #include "cli/libvirt/start_watcher.h"
 #include "config/daemon_config.h"
+#include "rpc/call_failure.h"
 
 namespace remora::cli {
 namespace {
@@ -43,19 +43,16 @@ std::string get_pid_path(const std::string& pid_directory, const std::string& do
   return fmt::format("{}/{}.pid", pid_directory, escaped_name);
 }
 
-// The placement service reports an unreachable host as kFailedPrecondition, with the channel's
-// error.
-bool is_transient_error(const absl::Status& status, const std::string& host) {
-  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
-         absl::StrContains(status.message(), fmt::format(" call to {} failed: ", host));
+bool is_transient_error(const absl::Status& status) {
+  return rpc::is_transient_error(status) || has_reason(status, rpc::kHostUnreachable);
 }
 
 // At a boot, libvirt can start a domain before the daemon or the rest of the cluster is up.
-absl::Status retry_transient_errors(const std::string& host, Deadline deadline,
+absl::Status retry_transient_errors(Deadline deadline,
                                     const std::function<absl::Status()>& attempt) {
   while (true) {
     absl::Status status = attempt();
-    if (!is_transient_error(status, host) || Deadline::clock::now() >= deadline) return status;
+    if (!is_transient_error(status) || Deadline::clock::now() >= deadline) return status;
     std::this_thread::sleep_for(100ms);
   }
 }
@@ -71,7 +68,7 @@ absl::StatusOr<proto::AttachmentInfo> request_attachment(
   request.mutable_vm()->set_uuid(domain.uuid);
   request.mutable_vm()->set_name(domain.name);
   absl::StatusOr<proto::AttachmentInfo> attachment;
-  REMORA_RETURN_IF_ERROR(retry_transient_errors(host, deadline, [&] {
+  REMORA_RETURN_IF_ERROR(retry_transient_errors(deadline, [&] {
     attachment = client.call_idempotent(method, request);
     return attachment.status();
   }));
@@ -90,7 +87,7 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
     // After any other error, the request may have been applied.
     const absl::Status& status = attachment.status();
     if ((absl::IsFailedPrecondition(status) || absl::IsNotFound(status)) &&
-        !is_transient_error(status, host) && !unreleased_volumes.contains(volume)) {
+        !is_transient_error(status) && !unreleased_volumes.contains(volume)) {
       links.remove_claim(volume);
     }
     return attachment.ok() ? links.link_sockets(volume, *attachment) : status;
@@ -107,14 +104,13 @@ absl::Status check_saved_domain(const fs::path& cluster_directory, const Libvirt
     volumes.insert(volume);
     writers[volume] = {};  // The volume's thread changes only this value.
   }
-  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
   const auto check_volume = [&](PlacementClient& client,
                                 const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
     writers.at(volume) = {attachments.last_writer_id(), domain.attachment_ids.at(volume)};
     return check_saved_state_is_current(domain, volume, attachments);
   };
-  REMORA_RETURN_IF_ERROR(retry_transient_errors(host, Deadline::clock::now() + start_timeout, [&] {
+  REMORA_RETURN_IF_ERROR(retry_transient_errors(Deadline::clock::now() + start_timeout, [&] {
     return run_for_each_volume(cluster_directory, volumes, check_volume);
   }));
   return links.mark_restore(writers);
@@ -154,7 +150,7 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   }
   GuestExit earlier_exit(cluster_directory, host, domain.uuid);
   REMORA_RETURN_IF_ERROR(
-      retry_transient_errors(host, start_time + (has_incoming_mark ? 0s : start_timeout),
+      retry_transient_errors(start_time + (has_incoming_mark ? 0s : start_timeout),
                              [&] { return earlier_exit.resolve_migrations(domain.volumes); }));
   REMORA_ASSIGN_OR_RETURN(const auto mark, classify_incoming_domain(cluster_directory, host, domain,
                                                                     links, has_incoming_mark));
@@ -174,7 +170,7 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
     REMORA_RETURN_IF_ERROR(check_last_writer(client, volume, accepted_writers));
     return cancel_earlier_preparation(client, volume);
   };
-  return retry_transient_errors(host, deadline, [&] {
+  return retry_transient_errors(deadline, [&] {
     return run_for_each_volume(cluster_directory, domain.volumes, finish_attach);
   });
 }
@@ -205,11 +201,10 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
     return status;
   };
   const Deadline deadline = Deadline::clock::now() + start_timeout;
-  return run_for_each_volume(cluster_directory, domain.volumes,
-                             [&](PlacementClient& client, const std::string& volume) {
-                               return retry_transient_errors(
-                                   host, deadline, [&] { return record_volume(client, volume); });
-                             });
+  return run_for_each_volume(
+      cluster_directory, domain.volumes, [&](PlacementClient& client, const std::string& volume) {
+        return retry_transient_errors(deadline, [&] { return record_volume(client, volume); });
+      });
 }
 
 struct DomainProcess {
@@ -268,7 +263,6 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
 
 absl::StatusOr<bool> owns_all_volumes(const fs::path& cluster_directory,
                                       const LibvirtDomain& domain, const LibvirtLinks& links) {
-  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
   std::atomic<bool> is_owner = true;
   const auto check_owner = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));

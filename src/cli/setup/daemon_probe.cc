@@ -1,6 +1,5 @@
 #include "cli/setup/daemon_probe.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
@@ -13,6 +12,7 @@
 #include "etcd/etcd_store.h"
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
+#include "network/connection_errors.h"
 #include "network/tls_network.h"
 #include "os/command_output.h"
 #include "proto/records.pb.h"
@@ -50,12 +50,6 @@ absl::StatusOr<NamesByAddress> list_daemons(Reactor& reactor, const AuthorityDir
   return daemons;
 }
 
-// Every failure of a connection has the same code.
-bool is_certificate_error(const absl::Status& status) {
-  return absl::StrContains(status.message(), "the peer's certificate") ||
-         absl::StrContains(status.message(), "unknown ca");
-}
-
 struct FailedProbe {
   std::string address;
   std::string name;
@@ -79,10 +73,9 @@ absl::Status check_daemons_are_stopped(const AuthorityDirectory& authority,
   }
   std::vector<std::string> descriptions;
   for (const auto& [address, name, status] : probes) {
-    const bool is_stopped =
-        name == kPlacementName
-            ? listing.ok() && absl::StrContains(status.message(), "Connection refused")
-            : down_hosts.contains(name);
+    const bool is_stopped = name == kPlacementName
+                                ? listing.ok() && has_reason(status, kConnectionRefused)
+                                : down_hosts.contains(name);
     if (!is_stopped) descriptions.push_back(fmt::format("{} at {}", name, address));
   }
   if (descriptions.empty()) return absl::OkStatus();
@@ -114,7 +107,7 @@ absl::Status check_daemon_certificates(const AuthorityDirectory& authority, cons
       channels.back().call_raw(
           {.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kProbeTimeout,
           [&, daemon](const absl::Status& status, rpc::Payload) {
-            if (is_certificate_error(status)) {
+            if (has_reason(status, kCertificateRejected)) {
               errors.emplace_back(status.message());
             } else if (!status.ok() && !ignores_unreachable) {
               unreachable_daemons.push_back({daemon->first, daemon->second, status});

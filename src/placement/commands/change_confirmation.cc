@@ -6,6 +6,7 @@
 
 #include "metadata/generation.h"
 #include "proto/peer.pb.h"
+#include "rpc/peer_errors.h"
 
 namespace remora::placement {
 namespace {
@@ -29,7 +30,8 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
 
   void call_members() {
     for (const proto::Member& member : volume_.record.members()) {
-      unconfirmed_members_[&member] = absl::AbortedError(member.host() + " has not answered");
+      unconfirmed_members_[&member] =
+          rpc::make_aborted_error(rpc::kConfirmationPending, member.host() + " has not answered");
     }
     for (const proto::Member& member : volume_.record.members()) {
       call_member(member, kMinRetryDelay);
@@ -64,7 +66,8 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     const bool expects_confirmation =
         std::ssize(confirmed_hosts_) < kCopyCount &&
         std::ranges::any_of(
-            unconfirmed_members_, [](const auto& entry) { return absl::IsAborted(entry.second); });
+            unconfirmed_members_,
+            [](const auto& entry) { return has_reason(entry.second, rpc::kConfirmationPending); });
     if (has_quorum() && (has_expired || !expects_confirmation)) return check_metadata();
     if (has_expired) {
       return std::exchange(done_, {})(make_error(unconfirmed_members_.begin()->second));
@@ -133,7 +136,7 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
   const Instant deadline_;
   StatusCallback done_;
   std::set<std::string> confirmed_hosts_;
-  // The last failure of each. kAborted means that a confirmation is expected soon.
+  // The last failure of each.
   std::map<const proto::Member*, absl::Status> unconfirmed_members_;
 };
 

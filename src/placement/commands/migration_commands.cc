@@ -39,12 +39,12 @@ ResultCallback<proto::AttachmentInfo> await_direct_outcome(
         record.attachment().host(), rpc::kAwaitSwitchover, request, kOutcomeTimeout,
         [=, status = result.status(), done = std::move(done)](const auto& outcome) mutable {
           if (outcome.ok()) return done(status);
-          done(absl::Status(status.code(),
-                            fmt::format("{}; volume '{}' may be on host '{}' or '{}', and `volume "
-                                        "show` names both until that "
-                                        "is decided",
-                                        std::string(status.message()), record.name(),
-                                        record.attachment().host(), host)));
+          done(set_message(status,
+                           fmt::format("{}; volume '{}' may be on host '{}' or '{}', and `volume "
+                                       "show` names both until that "
+                                       "is decided",
+                                       std::string(status.message()), record.name(),
+                                       record.attachment().host(), host)));
         });
   };
 }

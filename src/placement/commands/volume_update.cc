@@ -60,7 +60,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (++attempt_count_ > kMaxAttemptCount || !limits_.deadline.check().ok()) {
       last_failure_.Update(limits_.deadline.check());
       return done_(absl::AbortedError(fmt::format("volume '{}' has not been changed yet: {}",
-                                                  next.name(), last_failure_.ToString())));
+                                                  next.name(), format_status(last_failure_))));
     }
     if (status = limits_.check_permission(volume.record); !status.ok()) return done_(status);
     if (next.has_attachment()) return call_owner(next);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "metadata/unproven_records.h"
 #include "placement/control/volume_condition.h"
 
@@ -414,7 +415,7 @@ void VolumeController::call_host(CallState& call, Revision revision, const std::
   auto handle_reply = [this, &call, name = method.name](const absl::StatusOr<Response>& response) {
     if (!response.ok()) {
       spdlog::info("volume {:016x}: {} failed: {}", id_.value(), name,
-                   response.status().ToString());
+                   format_status(response.status()));
     }
     call.last_status = response.status();
     read_outcome(call);

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "base/error.h"
 #include "metadata/serials.h"
 #include "placement/health/chunk_map.h"
 #include "placement/planning/planner.h"
@@ -138,7 +139,7 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
     auto holding = decode_holding(record, member, inspection->second, commit_point);
     if (!holding.ok()) {
       return absl::InternalError(fmt::format("host '{}' sent a malformed replica report: {}",
-                                             member.host(), holding.status().ToString()));
+                                             member.host(), format_status(holding.status())));
     }
     data_chunks.add(holding->data_chunks);
     holdings.push_back(*std::move(holding));

@@ -304,7 +304,7 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, 
     spdlog::info("host {} is up", name);
     host.down_since.reset();
   } else if (!is_up && !host.down_since) {
-    spdlog::warn("host {} is down: {}", name, status.ToString());
+    spdlog::warn("host {} is down: {}", name, format_status(status));
     host.down_since = loop_.get_time();
   }
   for (const auto& handover : parsed_report_.stored_handovers())

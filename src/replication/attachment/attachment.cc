@@ -1,6 +1,7 @@
 #include "replication/attachment/attachment.h"
 
 #include "replication/protocol/command_deadline.h"
+#include "rpc/peer_errors.h"
 
 namespace remora {
 namespace {
@@ -118,7 +119,8 @@ void Attachment::handle_epoch_end(const absl::Status& status, const proto::Succe
 absl::StatusOr<Owner*> Attachment::get_serving_owner(AttachmentId successor_id) {
   if (owner_ && owner_->is_serving()) return owner_.get();
   if (machine_.has_released_to(successor_id))
-    return absl::AbortedError("the volume has been released to this attachment");
+    return rpc::make_aborted_error(rpc::kVolumeReleased,
+                                   "the volume has been released to this attachment");
   return absl::UnavailableError(fmt::format("volume {} is changing its owner on host {}",
                                             machine_.get_volume_name(), host_.host_name));
 }

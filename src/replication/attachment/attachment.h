@@ -95,7 +95,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   bool has_started(bool is_write) const {
     return is_write ? machine_.has_served() : queue_.has_started();
   }
-  // Fails with kAborted if the volume was released to `successor_id`.
+  // Fails with rpc::kVolumeReleased if the volume was released to `successor_id`.
   absl::StatusOr<Owner*> get_serving_owner(AttachmentId successor_id);
 
  private:

@@ -6,6 +6,7 @@
 #include "replication/owner/epoch_closer.h"
 #include "replication/owner/read_lease.h"
 #include "replication/protocol/command_deadline.h"
+#include "rpc/peer_errors.h"
 
 namespace remora {
 namespace {
@@ -108,7 +109,7 @@ void AttachmentMachine::apply_event(AttachmentTimeout timeout) {
         return send_release(/*is_retry=*/true);
       return handle_source_failure(std::get<Switching>(state_).last_refusal);
     case AttachmentTimeout::kSourceReleased:
-      return handle_source_failure(absl::AbortedError(""));
+      return handle_source_failure(rpc::make_aborted_error(rpc::kVolumeReleased, ""));
     case AttachmentTimeout::kSuccessorRecord:
       if (outgoing_.unrecorded_host.empty()) return add_effect(RequestRecord{});
       return add_effect(ProbeSuccessor{});
@@ -469,11 +470,11 @@ void AttachmentMachine::handle_release_failure(const absl::Status& status) {
 
 void AttachmentMachine::handle_source_failure(absl::Status status) {
   spdlog::warn("volume {}: handover from {} failed: {}", volume_name_,
-               incoming_.successor.source().host(), status.ToString());
+               incoming_.successor.source().host(), format_status(status));
   enter_state(Resolving{});
-  // kAborted proves that the source has released. Without that proof an abort must not take over,
+  // Without proof that the source has released, an abort must not take over,
   // because the source may have written.
-  incoming_.may_claim |= absl::IsAborted(status);
+  incoming_.may_claim |= has_reason(status, rpc::kVolumeReleased);
   incoming_.has_source_failed = is_handover_requested() && !incoming_.successor.is_abort();
   const bool is_decided =
       incoming_.may_claim || incoming_.has_source_failed || absl::IsFailedPrecondition(status);

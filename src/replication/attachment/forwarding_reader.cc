@@ -1,5 +1,7 @@
 #include "replication/attachment/forwarding_reader.h"
 
+#include "rpc/peer_errors.h"
+
 namespace remora {
 
 ForwardingReader::ForwardingReader(EventLoop& loop, rpc::Channel& channel, VolumeId volume_id,
@@ -23,7 +25,7 @@ void ForwardingReader::read(const ReadQuery& query, Completion done) {
                           lifetime_.guard([this, query, done = std::move(done)]() mutable {
                             read(query, std::move(done));
                           }));
-        if (absl::IsAborted(reply.status())) on_released_();
+        if (has_reason(reply.status(), rpc::kVolumeReleased)) on_released_();
       }));
 }
 

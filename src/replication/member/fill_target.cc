@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "base/status_macros.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
@@ -203,7 +204,7 @@ void FillTarget::request_slice(PassIterator pass) {
             if (status.ok()) return;
             spdlog::debug("replica {:016x}: fill of chunk {} from {} failed: {}",
                           replica_.get_info().id, get_chunk(pass->next_block), pass->source.host(),
-                          status.ToString());
+                          format_status(status));
             if (absl::IsUnavailable(status) && retry_slice(pass)) return;
             // Each source may be damaged in another of the chunks.
             if (absl::IsDataLoss(status)) {

@@ -8,6 +8,7 @@
 #include "proto/conversions.h"
 #include "replication/member/store_load.h"
 #include "replication/record/stored_record.h"
+#include "rpc/peer_errors.h"
 
 namespace remora {
 namespace {
@@ -54,8 +55,9 @@ void Member::confirm_replica() {
 
 absl::Status Member::admit_sender(Epoch sender_epoch) {
   if (sender_epoch < replica_.get_promised_epoch()) {
-    return absl::AbortedError(fmt::format("epoch={} is below promised_epoch={}", sender_epoch,
-                                          replica_.get_promised_epoch()));
+    return rpc::make_aborted_error(rpc::kEpochFenced,
+                                   fmt::format("epoch={} is below promised_epoch={}", sender_epoch,
+                                               replica_.get_promised_epoch()));
   }
   replica_.raise_promised_epoch(sender_epoch);
   return has_lost_writes_ ? make_lost_writes_error() : absl::OkStatus();
@@ -201,7 +203,8 @@ void Member::store_settings(const proto::VolumeRecord& record, Revision revision
     direct_successor_ = stored.direct_successor();
   }
   if (!has_settings()) {
-    return done(absl::AbortedError(
+    return done(rpc::make_aborted_error(
+        rpc::kConfirmationPending,
         fmt::format("the replica's stored record outranks revision {}", revision)));
   }
   replica_.flush([done = std::move(done)](IoError error) mutable {

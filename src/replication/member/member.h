@@ -45,7 +45,7 @@ class Member {
   // True once a heartbeat's record has lacked writes of the replica, which then admits no sender.
   bool has_lost_writes() const { return has_lost_writes_; }
 
-  // Fails with kAborted if `sender_epoch` is fenced. Otherwise fences every lower epoch.
+  // Fails with rpc::kEpochFenced if `sender_epoch` is fenced. Otherwise fences every lower epoch.
   absl::Status admit_sender(Epoch sender_epoch);
 
   void handle_append(const RequestHeader& header, rpc::Payload payload, rpc::Responder responder);

@@ -5,6 +5,7 @@
 #include "metadata/generation.h"
 #include "replication/protocol/volume_markers.h"
 #include "replication/record/stored_record.h"
+#include "rpc/peer_errors.h"
 
 namespace remora {
 namespace {
@@ -184,7 +185,8 @@ void MemberService::store_deletion(const ReplicaAddress& address, Revision revis
     if (!absl::IsNotFound(volume.status())) return done(volume.status());
     if (absl::Status health = context_.store.get_health(); !health.ok()) return done(health);
     if (members_.contains(id)) {
-      return done(absl::AbortedError(fmt::format("replica {:016x} awaits its tombstone", id)));
+      return done(rpc::make_aborted_error(rpc::kConfirmationPending,
+                                          fmt::format("replica {:016x} awaits its tombstone", id)));
     }
     write_volume_marker(context_.store, address.volume_id, revision);
     if (!find_marker(context_.store, address.replica_id)) {

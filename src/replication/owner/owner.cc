@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "replication/protocol/command_deadline.h"
+#include "rpc/peer_errors.h"
 
 namespace remora {
 namespace {
@@ -219,7 +220,7 @@ void Owner::set_phase(Phase phase) {
 void Owner::end_epoch(const absl::Status& status, const proto::Successor& successor) {
   if (phase_ == Phase::kEnded) return;
   spdlog::info("volume {}: epoch {} ended: {}", record_.name(), get_epoch(),
-               status.ok() ? "released" : status.ToString());
+               status.ok() ? "released" : format_status(status));
   set_phase(Phase::kEnded);
   host_.loop.defer(lifetime_.guard(
       [this, status, successor] { listener_.handle_epoch_end(status, successor); }));
@@ -280,11 +281,11 @@ void Owner::handle_report() {
 }
 
 void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
-  if (absl::IsAborted(status)) return end_epoch(status);
+  if (has_reason(status, rpc::kEpochFenced)) return end_epoch(status);
   const bool is_full = absl::IsResourceExhausted(status);
   if (link.state != MemberLink::State::kFailed && !(is_full && link.is_nearly_full)) {
     spdlog::warn("volume {}: member on {} failed: {}", record_.name(), link.member.host(),
-                 is_full ? "its store has no free space" : status.ToString());
+                 is_full ? "its store has no free space" : format_status(status));
     heartbeat_interval_ = kReconnectDelay;
     heartbeat_timer_.start(kReconnectDelay, [this] { send_heartbeats(); });
   }

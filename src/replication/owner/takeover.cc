@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/error.h"
 #include "metadata/host_stores.h"
 #include "replication/record/record_changes.h"
 
@@ -134,7 +135,7 @@ void Takeover::fetch_record(size_t index) {
         }
         // Any sufficient set of replies is a valid seal, so choose the end again.
         spdlog::warn("volume {}: reading the tail of replica {:016x} failed: {}", record_.name(),
-                     holder_id, status.ToString());
+                     holder_id, format_status(status));
         if (absl::IsDataLoss(status)) ignored_members_.insert(holder_id);
         ++failure_counts_[holder_id];
         fetch_lifetime_.reset();
