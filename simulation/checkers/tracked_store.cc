@@ -22,6 +22,14 @@ class TrackedStore::TrackedReplica final : public Replica {
   const ChunkBitmap& get_data_chunks() const override { return replica_.get_data_chunks(); }
   uint64_t estimate_live_bytes() const override { return replica_.estimate_live_bytes(); }
   const BlockSet& get_damaged_blocks() const override { return replica_.get_damaged_blocks(); }
+  uint64_t estimate_retained_bytes() const override { return replica_.estimate_retained_bytes(); }
+  std::vector<BlockVersion> get_damaged_versions() const override {
+    return replica_.get_damaged_versions();
+  }
+  const SnapshotSet& get_snapshots() const override { return replica_.get_snapshots(); }
+  void merge_snapshots(const SnapshotSet& snapshots) override {
+    replica_.merge_snapshots(snapshots);
+  }
   const std::string& get_label() const override { return replica_.get_label(); }
   void set_label(std::string_view label) override {
     replica_.set_label(label);
@@ -80,6 +88,23 @@ class TrackedStore::TrackedReplica final : public Replica {
   void list_blocks(const BlockSet& blocks, Sequence min_version,
                    Callback<void(IoError, BlockListing)> done) override {
     replica_.list_blocks(blocks, min_version, std::move(done));
+  }
+  void read_snapshot_blocks(Sequence snapshot, std::span<const BlockIndex> blocks,
+                            Sequence min_version, ReadPriority priority,
+                            Callback<void(IoError, const BlockData&)> done) override {
+    replica_.read_snapshot_blocks(snapshot, blocks, min_version, priority, std::move(done));
+  }
+  void list_snapshot_blocks(Sequence snapshot, const BlockSet& blocks, Sequence min_version,
+                            Callback<void(IoError, BlockListing)> done) override {
+    replica_.list_snapshot_blocks(snapshot, blocks, min_version, std::move(done));
+  }
+  void list_versions(const BlockSet& blocks, Sequence min_version,
+                     Callback<void(IoError, BlockListing)> done) override {
+    replica_.list_versions(blocks, min_version, std::move(done));
+  }
+  void read_versions(std::span<const BlockVersion> versions, ReadPriority priority,
+                     Callback<void(IoError, const BlockData&)> done) override {
+    replica_.read_versions(versions, priority, std::move(done));
   }
   void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums, Bytes data,
                     Completion done) override {

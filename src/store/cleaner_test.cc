@@ -42,28 +42,6 @@ class CleanerTest : public StoreFixture {
     return block;
   }
 
-  // Returns the number of summaries.
-  uint64_t convert_summaries_to_version_two() {
-    MapBatch batch;
-    const auto parse_row = [&](const RowKey& key, google::protobuf::MessageLite& message) {
-      const auto row = map_state.rows.extract(encode_key(key));
-      return row && message.ParseFromString(row.mapped().substr(2 * sizeof(uint32_t)));
-    };
-    proto::StoreCheckpoint checkpoint;
-    EXPECT_TRUE(parse_row({Table::kCheckpoint}, checkpoint));
-    checkpoint.clear_initial_map_version();
-    put_row(batch, {Table::kCheckpoint}, checkpoint);
-    for (SegmentIndex segment = 0; segment < kSegmentCount; ++segment) {
-      proto::SegmentSummary summary;
-      if (!parse_row({Table::kSegmentSummary, 0, segment}, summary)) continue;
-      summary.clear_checksums();
-      summary.clear_freed_extents();
-      put_row(batch, {Table::kOldSegmentSummary, segment, 1}, summary);
-    }
-    for (const MapBatch::Change& change : batch.changes) map_state.rows[change.key] = change.value;
-    return batch.changes.size() - 1;
-  }
-
   uint64_t draw_block(uint64_t block_count) {
     return scheduler.get_random().draw_index(block_count);
   }

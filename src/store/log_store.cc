@@ -38,7 +38,8 @@ class LogStore final : public Store {
             .available_bytes = is_full ? 0 : parts_->segments.get_available_blocks() * kBlockBytes,
             .is_file_system_full = is_full,
             .has_space_for_catch_up = !is_full && parts_->segments.has_space_for_catch_up(),
-            .append_window_bytes = parts_->mutations.get_append_window_bytes()};
+            .append_window_bytes = parts_->mutations.get_append_window_bytes(),
+            .retained_bytes = parts_->replicas.get_retained_block_count() * kBlockBytes};
   }
 
   StoreActivity get_activity() const override {

@@ -45,13 +45,18 @@ struct History {
   Epoch epoch{1};
   Sequence last_sequence;
   uint64_t trim_count = 0;
+  std::set<Sequence> deleted_snapshots;
+  Sequence decided_through;
 };
 
 class ModelRun {
  public:
   // The smaller stores run out of space.
-  explicit ModelRun(uint64_t seed)
-      : test_(seed, 96 >> (seed % 3)), random_(test_.scheduler.get_random()) {
+  // Each multiple of a non-zero `snapshot_period` is a snapshot.
+  explicit ModelRun(uint64_t seed, uint64_t snapshot_period = 0)
+      : test_(seed, 96 >> (seed % 3)),
+        random_(test_.scheduler.get_random()),
+        snapshot_period_(snapshot_period) {
     test_.options.checkpoint_interval_bytes = random_.draw_log_uniform(64 * kKiB, 2 * kMiB);
     test_.options.checkpoint_delay = random_.draw_log_uniform(5ms, 1s);
     test_.options.map_cache_bytes = random_.draw_element<uint64_t>({0, 8 * kKiB, kMiB});
@@ -102,19 +107,26 @@ class ModelRun {
     ASSERT_TRUE(test_.scheduler.run_until([&] { return pending_count_ == 0; }));
     test_.scheduler.run_for(2s);
     uint64_t stored_blocks = 0;
+    uint64_t retained_blocks = 0;
     for (const History& history : histories_) {
       ASSERT_TRUE(read_state(history.id) == history.current) << "replica " << history.id.value();
       if (const Replica* replica = test_.store->find_replica(history.id)) {
         EXPECT_EQ(replica->get_data_chunks(), history.current.get_data_chunks());
+        EXPECT_EQ(replica->estimate_retained_bytes(),
+                  history.current.count_retained_blocks() * kBlockBytes);
       }
+      retained_blocks += history.current.count_retained_blocks();
       stored_blocks += history.current.count_stored_blocks();
     }
     EXPECT_EQ(test_.store->get_health(), absl::OkStatus());
     EXPECT_EQ(test_.store->get_usage().live_bytes, stored_blocks * kBlockBytes);
+    EXPECT_EQ(test_.store->get_usage().retained_bytes, retained_blocks * kBlockBytes);
   }
 
  private:
   void run_operation(History& history, Replica& replica) {
+    if (snapshot_period_ != 0 && random_.draw_boolean(0.2))
+      return run_snapshot_operation(history, replica);
     const uint64_t choice = random_.draw_index(200);
     if (choice < 70) {
       append(history, replica);
@@ -133,6 +145,115 @@ class ModelRun {
     } else {
       change_metadata(history, replica, choice - 192);
     }
+  }
+
+  void run_snapshot_operation(History& history, Replica& replica) {
+    if (history.current.snapshots.empty()) return list_versions(history, replica);
+    const Sequence snapshot = random_.draw_element(history.current.snapshots);
+    const uint64_t choice = random_.draw_index(100);
+    if (choice < history.current.snapshots.size()) {
+      history.deleted_snapshots.insert(snapshot);
+      history.decided_through = std::max(history.decided_through, snapshot);
+      merge_snapshots(history, replica, get_listed_snapshots(history, history.decided_through),
+                      history.decided_through);
+    } else if (choice < 80) {
+      read_snapshot_blocks(history, replica, snapshot);
+    } else {
+      list_versions(history, replica);
+    }
+  }
+
+  Sequence get_stamp(Sequence sequence) const {
+    if (snapshot_period_ == 0) return {};
+    return Sequence((sequence.value() - 1) / snapshot_period_ * snapshot_period_);
+  }
+
+  // Returns the undeleted snapshots up to `through` or the last decided one.
+  std::set<Sequence> get_listed_snapshots(const History& history, Sequence through) const {
+    std::set<Sequence> listed;
+    for (Sequence snapshot = get_stamp(std::max(through, history.decided_through) + 1);
+         snapshot != Sequence(); snapshot = get_stamp(snapshot)) {
+      if (!history.deleted_snapshots.contains(snapshot)) listed.insert(snapshot);
+    }
+    return listed;
+  }
+
+  static void merge_snapshots(History& history, Replica& replica, const std::set<Sequence>& listed,
+                              Sequence decided_through) {
+    replica.merge_snapshots({{listed.begin(), listed.end()}, decided_through});
+    history.add_mutation(
+        [=](ReplicaModel& model) { model.merge_snapshots(listed, decided_through); });
+  }
+
+  void read_snapshot_blocks(History& history, Replica& replica, Sequence snapshot) {
+    const std::vector<BlockIndex> blocks = draw_blocks();
+    std::vector<Sequence> min_versions(blocks.size());
+    std::ranges::transform(blocks, min_versions.begin(), [&](BlockIndex block) {
+      return history.current.get_version(block, snapshot);
+    });
+    ++pending_count_;
+    replica.read_snapshot_blocks(
+        snapshot, blocks, Sequence(), ReadPriority::kGuest,
+        [=, this, &history, trim_count = history.trim_count](IoError error, const BlockData& data) {
+          --pending_count_;
+          const bool may_be_outdated =
+              trim_count != history.trim_count || !history.current.snapshots.contains(snapshot);
+          if (error == IoError::kOutdated && may_be_outdated) return;
+          check_read(history, blocks, min_versions, error, data);
+          for (const Sequence version : data.versions) EXPECT_LE(version, snapshot);
+        });
+  }
+
+  // Lists a range and reads some of its versions, as the source of a fill does.
+  void list_versions(History& history, Replica& replica) {
+    const BlockIndex first_block = draw_run(Sequence(1), 1).first_block;
+    const BlockIndex end_block = first_block + random_.draw_log_uniform(1, 200);
+    std::set<BlockVersion> expected(history.current.retained.lower_bound({first_block, Sequence()}),
+                                    history.current.retained.lower_bound({end_block, Sequence()}));
+    for (BlockIndex block = first_block; block < end_block; ++block) {
+      const Sequence version = history.current.versions.at(block.value());
+      if (version != Sequence()) expected.insert({block, version});
+    }
+    ++pending_count_;
+    replica.list_versions(
+        {first_block, end_block}, Sequence(1),
+        [=, this, &history, &replica, trim_count = history.trim_count](
+            IoError error, const BlockListing& listing) {
+          --pending_count_;
+          if (trim_count != history.trim_count) return;
+          ASSERT_EQ(error, history.current.exists ? IoError::kNone : IoError::kDeleted);
+          if (error != IoError::kNone) return;
+          const std::set<BlockVersion> listed = expand_runs(listing.runs);
+          for (const auto& [block, version] : expected) {
+            if (block >= listing.end_block) break;
+            const auto found = listed.lower_bound({block, version});
+            ASSERT_TRUE(found != listed.end() && found->block == block);
+            ASSERT_FALSE(history.current.has_snapshot_between(version, found->version));
+          }
+          if (!listed.empty()) read_versions(history, replica, {listed.begin(), listed.end()});
+        });
+  }
+
+  void read_versions(History& history, Replica& replica, std::vector<BlockVersion> versions) {
+    versions.resize(std::min(versions.size(), kMaxTransferBlocks));
+    std::vector<BlockIndex> blocks;
+    std::vector<Sequence> min_versions;
+    for (const auto& [block, version] : versions) {
+      blocks.push_back(block);
+      min_versions.push_back(version);
+    }
+    ++pending_count_;
+    replica.read_versions(
+        versions, ReadPriority::kBackground,
+        [=, this, &history, trim_count = history.trim_count](IoError error, const BlockData& data) {
+          --pending_count_;
+          if (error == IoError::kOutdated && trim_count != history.trim_count) return;
+          check_read(history, blocks, min_versions, error, data);
+          for (size_t index = 0; index < data.versions.size(); ++index) {
+            EXPECT_FALSE(
+                history.current.has_snapshot_between(min_versions[index], data.versions[index]));
+          }
+        });
   }
 
   // Returns a completion that makes the mutations so far durable.
@@ -187,6 +308,11 @@ class ModelRun {
                         static_cast<uint32_t>(run.block_count),
                         run.is_zero ? RecordKind::kZero : RecordKind::kData,
                         AttachmentId()};
+    if (get_stamp(sequence + 1) == sequence) {
+      if (random_.draw_boolean(0.5)) return;  // The replica misses the record.
+      header = {.epoch = history.epoch, .sequence = sequence, .kind = RecordKind::kSnapshot};
+    }
+    header.set_snapshot_stamp(get_stamp(sequence));
     if (random_.draw_boolean(0.01)) {
       header = {.epoch = history.epoch, .sequence = sequence, .kind = RecordKind::kRelease};
     }
@@ -219,6 +345,9 @@ class ModelRun {
     TestBlocks blocks;
     for (BlockRun& run : runs) {
       run = draw_run(draw_recent_sequence(history, 100), kMaxTransferBlocks / runs.size());
+      if (snapshot_period_ != 0)
+        merge_snapshots(history, replica, get_listed_snapshots(history, run.version),
+                        history.decided_through);
       if (!run.is_zero)
         blocks.add_blocks(history.id, run.first_block, run.block_count, run.version);
     }
@@ -267,11 +396,28 @@ class ModelRun {
     }
   }
 
-  void read_blocks(History& history, Replica& replica) {
+  std::vector<BlockIndex> draw_blocks() {
     std::vector<BlockIndex> blocks{draw_run(Sequence(1), 1).first_block};
     for (uint64_t count = random_.draw_log_uniform(1, kMaxTransferBlocks); count > 1; --count) {
       blocks.push_back(blocks.back() + random_.draw_log_uniform(1, 7));
     }
+    return blocks;
+  }
+
+  static void check_read(const History& history, std::span<const BlockIndex> blocks,
+                         std::span<const Sequence> min_versions, IoError error,
+                         const BlockData& data) {
+    ASSERT_EQ(error, history.current.exists ? IoError::kNone : IoError::kDeleted);
+    for (size_t index = 0; index < data.versions.size(); ++index) {
+      EXPECT_GE(data.versions[index], min_versions[index]);
+      EXPECT_NE(((data.stored_mask >> index) & 1U) != 0,
+                ReplicaModel::is_zero_version(data.versions[index]));
+    }
+    if (error == IoError::kNone) expect_valid_contents(history.id, blocks, data);
+  }
+
+  void read_blocks(History& history, Replica& replica) {
+    const std::vector<BlockIndex> blocks = draw_blocks();
     std::vector<Sequence> min_versions;
     min_versions.reserve(blocks.size());
     for (const BlockIndex block : blocks)
@@ -282,13 +428,7 @@ class ModelRun {
         [=, this, &history, trim_count = history.trim_count](IoError error, const BlockData& data) {
           --pending_count_;
           if (error == IoError::kOutdated && trim_count != history.trim_count) return;
-          ASSERT_EQ(error, history.current.exists ? IoError::kNone : IoError::kDeleted);
-          for (size_t index = 0; index < data.versions.size(); ++index) {
-            EXPECT_GE(data.versions[index], min_versions[index]);
-            EXPECT_NE(((data.stored_mask >> index) & 1U) != 0,
-                      ReplicaModel::is_zero_version(data.versions[index]));
-          }
-          if (error == IoError::kNone) expect_valid_contents(history.id, blocks, data);
+          check_read(history, blocks, min_versions, error, data);
         });
   }
 
@@ -333,6 +473,7 @@ class ModelRun {
       state.write_run(run.first_block, run.block_count, run.version);
       if (!run.is_zero) check_contents(*replica, run);
     }
+    if (snapshot_period_ != 0) read_history(*replica, state);
     ChunkBitmap missing_chunks = state.get_data_chunks();
     missing_chunks.remove(replica->get_data_chunks());
     EXPECT_TRUE(missing_chunks.empty());
@@ -340,16 +481,54 @@ class ModelRun {
     return state;
   }
 
-  void check_contents(Replica& replica, const BlockRun& run) {
+  // Adds the snapshots and retained versions to `state`, which has the current ones.
+  void read_history(Replica& replica, ReplicaModel& state) {
+    const auto snapshots = replica.get_snapshots().get_sequences();
+    state.snapshots = {snapshots.begin(), snapshots.end()};
+    state.decided_through = replica.get_snapshots().get_decided_through();
+    const std::vector<BlockRun> runs = test_.list_versions(replica);
+    state.retained = expand_runs(runs);
+    for (BlockIndex block; block.value() < ReplicaModel::kBlockCount; ++block) {
+      const Sequence current = state.versions.at(block.value());
+      ASSERT_EQ(state.retained.erase({block, current}), current == Sequence() ? 0 : 1);
+    }
+    for (const BlockRun& run : runs) {
+      ASSERT_EQ(run.is_zero, ReplicaModel::is_zero_version(run.version));
+      const auto snapshot = state.snapshots.lower_bound(run.version);
+      if (snapshot != state.snapshots.end()) check_contents(replica, run, *snapshot);
+    }
+    if (!snapshots.empty()) check_difference(replica, state);
+  }
+
+  void check_difference(Replica& replica, const ReplicaModel& state) {
+    const Sequence snapshot = random_.draw_element(state.snapshots);
+    const Sequence base = random_.draw_element(state.snapshots);
+    const Sequence min_version = base < snapshot ? base + 1 : Sequence(1);
+    std::set<BlockVersion> expected;
+    for (BlockIndex block; block.value() < ReplicaModel::kBlockCount; ++block) {
+      const Sequence version = state.get_version(block, snapshot);
+      if (version >= min_version) expected.insert({block, version});
+    }
+    EXPECT_TRUE(expand_runs(test_.list_snapshot(replica, snapshot, min_version)) == expected);
+  }
+
+  void check_contents(Replica& replica, const BlockRun& run,
+                      std::optional<Sequence> snapshot = {}) {
     std::vector<BlockIndex> blocks(std::min(run.block_count, kMaxTransferBlocks));
     std::iota(blocks.begin(), blocks.end(), run.first_block);
     std::vector<Sequence> versions;
-    EXPECT_EQ(test_.read(replica, blocks, versions), IoError::kNone);
+    const auto read_snapshot = [&](auto done) {
+      replica.read_snapshot_blocks(*snapshot, blocks, Sequence(), ReadPriority::kGuest, done);
+    };
+    EXPECT_EQ(snapshot ? test_.run_read(replica, blocks, versions, read_snapshot)
+                       : test_.read(replica, blocks, versions),
+              IoError::kNone);
     EXPECT_EQ(versions, std::vector(blocks.size(), run.version));
   }
 
   TestStore test_;
   sim::Random& random_;
+  uint64_t snapshot_period_;
   std::list<History> histories_;
   ReplicaId last_id_;
   int pending_count_ = 0;
@@ -358,10 +537,15 @@ class ModelRun {
 // --gtest_random_seed=N selects other seeds.
 uint64_t get_first_seed() { return static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)) * 1000; }
 
-TEST(LogStoreModelTest, MatchesModelAcrossRepeatedCrashes) {
+// The parameter is the snapshot period.
+class LogStoreModelTest : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(SnapshotPeriods, LogStoreModelTest, testing::Values(0, 7, 41),
+                         testing::PrintToStringParamName());
+
+TEST_P(LogStoreModelTest, MatchesModelAcrossRepeatedCrashes) {
   for (uint64_t seed = get_first_seed(); seed < get_first_seed() + 12 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    ModelRun run(seed);
+    ModelRun run(seed, GetParam());
     TestStore& test = run.get_test();
     ASSERT_EQ(test.open(), absl::OkStatus());
     for (int round = 0; round < 8 && !HasFailure(); ++round) {
@@ -376,11 +560,11 @@ TEST(LogStoreModelTest, MatchesModelAcrossRepeatedCrashes) {
   }
 }
 
-TEST(LogStoreModelTest, SurvivesPowerLossAtEveryWriteAndSync) {
+TEST_P(LogStoreModelTest, SurvivesPowerLossAtEveryWriteAndSync) {
   bool has_crashed = true;
   for (uint64_t crash_point = 1; has_crashed && !HasFailure(); ++crash_point) {
     SCOPED_TRACE(testing::Message() << "crash_point=" << crash_point);
-    ModelRun run(get_first_seed());
+    ModelRun run(get_first_seed(), GetParam());
     TestStore& test = run.get_test();
     test.options.checkpoint_interval_bytes = 256 * kKiB;
     test.map_state.max_latency = 500us;
@@ -396,10 +580,10 @@ TEST(LogStoreModelTest, SurvivesPowerLossAtEveryWriteAndSync) {
   }
 }
 
-TEST(LogStoreModelTest, IsDeterministic) {
+TEST_P(LogStoreModelTest, IsDeterministic) {
   std::array<uint64_t, 2> trace_hashes{};
   for (uint64_t& trace_hash : trace_hashes) {
-    ModelRun run(get_first_seed());
+    ModelRun run(get_first_seed(), GetParam());
     ASSERT_EQ(run.get_test().open(), absl::OkStatus());
     run.run_operations(2000);
     run.check_idle_store();

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "simulation/io/process.h"
+#include "store/format/page_storage.h"
 #include "store/simulated_map_database.h"
 
 namespace remora::store {
@@ -107,7 +108,7 @@ TEST_F(ResidentRowsTest, ConvertsTheRowsOfFormatVersionOneDespiteACorruptPage) {
     RunList page;
     for (uint64_t offset = 0; offset < kBlocksPerPage; ++offset)
       page.set_entry(offset, {Sequence(1), Address(1000), 0});
-    write_page(batch, {2, 0}, page);
+    RowPageStorage(Geometry()).write_page(batch, {2, 0}, page, {});
     batch.changes.push_back({MapBatch::Kind::kPut, encode_key({Table::kPage, 2, 1}), "corrupt"});
     return absl::OkStatus();
   });

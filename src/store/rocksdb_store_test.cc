@@ -95,6 +95,35 @@ TEST_F(RocksDbStoreTest, ClosesDuringACheckpointAndReleasesTheDatabase) {
   EXPECT_EQ(store->get_usage().live_bytes, live_bytes);
 }
 
+TEST_F(RocksDbStoreTest, AppliesPatchesOfHistoryRows) {
+  constexpr uint64_t kVersionCount = 6;
+  store->create_replica({kReplicaId, VolumeId(1), 1}, Epoch(1));
+  for (uint64_t index = 0; index < kVersionCount; ++index) {
+    Replica& replica = *store->find_replica(kReplicaId);
+    RecordHeader header{.epoch = Epoch(1), .sequence = Sequence((2 * index) + 1), .block_count = 2};
+    header.set_snapshot_stamp(header.sequence - 1);
+    ASSERT_EQ(append_record(replica, header, expect_success()), IoError::kNone);
+    reactor->run();
+    replica.commit(Epoch(1), header.sequence);
+    store->write_checkpoint([this](const absl::Status&) { reactor->stop(); });
+    reactor->run();
+    if (index % 2 == 1) open();
+  }
+  const std::array blocks{BlockIndex(1)};
+  for (uint64_t index = 1; index < kVersionCount; ++index) {
+    const Sequence snapshot(2 * index);
+    store->find_replica(kReplicaId)
+        ->read_snapshot_blocks(snapshot, blocks, Sequence(), ReadPriority::kGuest,
+                               [&](IoError error, const BlockData& data) {
+                                 reactor->stop();
+                                 ASSERT_EQ(error, IoError::kNone);
+                                 EXPECT_EQ(data.versions[0], snapshot - 1);
+                                 expect_valid_contents(kReplicaId, blocks, data);
+                               });
+    reactor->run();
+  }
+}
+
 // L47. The parameter is a substring of the names of the files to delete.
 class DeletedMapFileTest : public RocksDbStoreTest,
                            public testing::WithParamInterface<std::string> {

@@ -35,7 +35,7 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
           const absl::Status status = job(reader, batch);
           return status.ok() ? write_batch(std::move(batch)) : status;
         },
-        std::move(done));
+        std::move(done), state_.update_completion_delay);
   }
 
   bool is_waiting_for_space() const override { return is_waiting_; }
@@ -43,11 +43,12 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
   void close(Callback<void()> done) override { run_after_latency(std::move(done)); }
 
  private:
-  void run_job(Duration delay, ReadJob job, StatusCallback done) {
+  void run_job(Duration delay, ReadJob job, StatusCallback done, Duration completion_delay = {}) {
     run_after_latency(
-        [this, job = std::move(job), done = std::move(done)]() mutable {
+        [this, completion_delay, job = std::move(job), done = std::move(done)]() mutable {
           run_after_latency(
-              [status = job(*this), done = std::move(done)]() mutable { done(status); });
+              [status = job(*this), done = std::move(done)]() mutable { done(status); },
+              completion_delay);
         },
         delay);
   }
@@ -59,6 +60,7 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
   }
 
   absl::StatusOr<Rows> find_rows(std::span<const std::string> keys) override {
+    if (state_.before_lookup) state_.before_lookup();
     state_.read_count += keys.size();
     Rows rows;
     for (const std::string& key : keys) rows.push_back(find_row(key));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -19,6 +20,8 @@ struct SimulatedMapState {
   Duration read_delay{};       // Added for jobs that only read.
   uint64_t read_count = 0;     // Of rows, without those of scans.
   uint64_t written_bytes = 0;
+  Duration update_completion_delay{};   // Added after the rows have changed.
+  std::function<void()> before_lookup;  // May change `rows`, as a concurrent update does.
 };
 
 // Returns a deterministic database over `state`, which must outlive it. Its destruction is a power

@@ -18,8 +18,9 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                  cleaner.schedule_cleaning();
                }),
       pool(device, geometry, segments, [this] { cleaner.schedule_cleaning(); }),
-      cache(device, geometry, options.map_cache_bytes),
-      merger(geometry, options.map_cache_bytes),
+      pages(geometry),
+      cache(device, pages, options.map_cache_bytes),
+      merger(geometry, pages, options.map_cache_bytes),
       log(device, geometry, segments, trigger, memory, [this] { attester.schedule_attestation(); }),
       attester(device, log),
       extent_writer(device, geometry, segments, trigger),
@@ -29,17 +30,20 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                         .cache = cache,
                         .deletions = deletions,
                         .memory = memory}),
-      mutations(device, segments, trigger, log, extent_writer, replicas),
-      reader(device, geometry, segments, log, replicas, memory),
-      lister(device, replicas),
+      versions(device, geometry, pages, replicas),
+      mutations(device, segments, trigger, log, extent_writer, replicas, versions),
+      reader(device, geometry, segments, log, replicas, versions, memory),
+      lister(device, replicas, versions),
       verifier(replicas, mutations, reader),
       checkpointer(device, geometry, segments, trigger, cache, merger, log, replicas,
                    [this] {
                      pool.schedule_maintenance();
                      cleaner.schedule_cleaning();
                    }),
-      cleaner({device, geometry, replicas, checkpointer}, segments, trigger, extent_writer),
-      scrubber(device, geometry, segments, replicas, checkpointer, trigger, options.scrub_period) {
+      cleaner({device, geometry, replicas, versions, checkpointer}, segments, trigger,
+              extent_writer),
+      scrubber(device, geometry, segments, replicas, versions, checkpointer, trigger,
+               options.scrub_period) {
   device.set_blocked_write_listener([this] { pool.free_space_for_writes(); });
   device.set_full_map_listener([this] {
     pool.free_space_for_map();

@@ -31,6 +31,7 @@ struct StoreComponents {
   CheckpointTrigger trigger;
   SegmentTable segments;
   SegmentPool pool;
+  RowPageStorage pages;
   PageCache cache;
   MapMerger merger;
   LogWriter log;
@@ -38,6 +39,7 @@ struct StoreComponents {
   ExtentWriter extent_writer;
   DeletionMarkers deletions;
   ReplicaTable replicas;
+  VersionLoader versions;
   MutationLog mutations;
   BlockReader reader;
   BlockLister lister;

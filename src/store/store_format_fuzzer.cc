@@ -1,6 +1,8 @@
 // Feeds arbitrary bytes to every parser of the data file and the map database. Most inputs get a
 // valid checksum first, so that they reach the code behind it.
+#include "base/check.h"
 #include "simulation/io/simulated_disk.h"
+#include "store/format/history_rows.h"
 #include "store/format/segment_summary.h"
 #include "store/format/superblock.h"
 #include "store/simulated_map_database.h"
@@ -104,8 +106,9 @@ void fuzz_map_rows(std::string_view input) {
         make_reader(page_key, parse_message<proto::MapPage>(input)),
         SingleRowReader(page_key,
                         patch_row(encode_key(page_key), std::nullopt, std::array{input}))}) {
-    read_pages(reader, kGeometry, std::array{PageId{kKey, static_cast<PageIndex>(page_key.index)}},
-               [](size_t, const RunList&) {})
+    RowPageStorage(kGeometry)
+        .read_pages(reader, std::array{PageId{kKey, static_cast<PageIndex>(page_key.index)}},
+                    [](size_t, const RunList&) {})
         .IgnoreError();
   }
   SingleRowReader reader =
@@ -114,10 +117,30 @@ void fuzz_map_rows(std::string_view input) {
   decode_group({}, parse_message<proto::ChunkGroup>(input)).IgnoreError();
 }
 
+void fuzz_history_row(std::string_view input) {
+  for (const PageId id : {PageId{kKey, 1}, PageId{kKey, kFirstZeroPage + 1}}) {
+    const RowKey key{Table::kHistory, kKey, id.index};
+    const std::array patches{input.substr(0, input.size() / 2), input.substr(input.size() / 2)};
+    const std::string value = patch_row(encode_key(key), std::nullopt, std::array{input});
+    for (SingleRowReader reader :
+         {SingleRowReader(key, std::string(input)),
+          make_reader(key, parse_message<proto::MapHistory>(input)),
+          SingleRowReader(key, patch_row(encode_key(key), value, patches))}) {
+      const auto rows = read_history_rows(reader, kGeometry, std::array{id});
+      if (!rows.ok() || rows->front().empty()) continue;
+      coalesce_runs(resolve_runs(rows->front(), {{Sequence(2), Sequence(100)}, Sequence()}));
+      MapBatch batch;
+      write_history_row(batch, id, rows->front());
+      SingleRowReader rewritten(key, batch.changes.front().value);
+      REMORA_CHECK(read_history_rows(rewritten, kGeometry, std::array{id}) == rows);
+    }
+  }
+}
+
 // The first byte selects the parser.
 void fuzz_target(std::string_view input) {
-  static constexpr std::array kTargets{fuzz_superblock, fuzz_batch, fuzz_replica_row,
-                                       fuzz_map_rows};
+  static constexpr std::array kTargets{fuzz_superblock, fuzz_batch, fuzz_replica_row, fuzz_map_rows,
+                                       fuzz_history_row};
   if (!input.empty())
     kTargets.at(static_cast<uint8_t>(input[0]) % kTargets.size())(input.substr(1));
 }

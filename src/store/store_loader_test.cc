@@ -52,6 +52,16 @@ class StoreLoaderTest : public StoreFixture {
     return sequences;
   }
 
+  // Returns the previous format version of the superblock's slot.
+  uint32_t exchange_format_version(uint64_t slot_index, uint32_t version) {
+    std::array<uint32_t, kBlockBytes / sizeof(uint32_t)> slot{};
+    disk.get_image().read(slot_index * kBlockBytes, std::as_writable_bytes(std::span(slot)));
+    std::swap(slot[1], version);
+    slot[0] = compute_checksum(std::as_bytes(std::span(slot).subspan(1)));
+    disk.get_image().write(slot_index * kBlockBytes, std::as_bytes(std::span(slot)), true);
+    return version;
+  }
+
   BatchHeader read_batch_header(uint64_t offset_bytes) {
     std::vector<std::byte> block(kBlockBytes);
     disk.get_image().read(offset_bytes, block);
@@ -81,12 +91,22 @@ TEST_F(StoreLoaderTest, RefusesDataFileOfAnotherStoreOfTheHost) {
 
 TEST_F(StoreLoaderTest, RefusesUnknownFormatVersion) {
   crash();
-  std::array<uint32_t, kBlockBytes / sizeof(uint32_t)> slot{};
-  disk.get_image().read(0, std::as_writable_bytes(std::span(slot)));
-  slot[1] = 2;
-  slot[0] = compute_checksum(std::as_bytes(std::span(slot).subspan(1)));
-  disk.get_image().write(0, std::as_bytes(std::span(slot)), true);
-  expect_refusal("format version 2");
+  exchange_format_version(0, 3);
+  expect_refusal("format version 3");
+}
+
+TEST_F(StoreLoaderTest, ConvertsDataFileVersionOneAcrossAPowerLossAtEachStep) {
+  for (uint64_t crash_point = 1; crash_point <= 4; ++crash_point) {
+    write_batches(3);
+    ASSERT_EQ(flush(get_replica()), IoError::kNone);
+    crash();
+    EXPECT_EQ(exchange_format_version(0, 1), 2);
+    EXPECT_EQ(exchange_format_version(1, 1), 2);
+    disk.crash_at_mutation(crash_point, sim::CrashKind::kPowerLoss);
+    ASSERT_TRUE(absl::IsAborted(open()));
+    restart();
+    expect_all_blocks_readable();
+  }
 }
 
 TEST_F(StoreLoaderTest, RefusesDiskWithTooFewSegments) {

@@ -19,10 +19,49 @@ struct ReplicaModel {
 
   bool operator==(const ReplicaModel&) const = default;
 
+  // True if a snapshot contains `version` but not `next_version`.
+  bool has_snapshot_between(Sequence version, Sequence next_version) const {
+    const auto snapshot = snapshots.lower_bound(version);
+    return snapshot != snapshots.end() && *snapshot < next_version;
+  }
+
+  // Returns the highest version of `block` up to `max_version`, or zero.
+  Sequence get_version(BlockIndex block, Sequence max_version) const {
+    if (versions.at(block.value()) <= max_version) return versions.at(block.value());
+    const auto end = retained.upper_bound({block, max_version});
+    return end != retained.begin() && std::prev(end)->block == block ? std::prev(end)->version
+                                                                     : Sequence();
+  }
+
   void write_run(BlockIndex first_block, uint64_t block_count, Sequence version) {
-    for (Sequence& block : std::span(versions).subspan(first_block.value(), block_count)) {
-      block = std::max(block, version);
+    const auto snapshot = snapshots.lower_bound(version);
+    const Sequence interval_end = snapshot == snapshots.end() ? kEndOfStream : *snapshot;
+    for (BlockIndex block = first_block; block < first_block + block_count; ++block) {
+      const Sequence previous = get_version(block, interval_end);
+      if (previous >= version) continue;
+      if (previous != Sequence() && has_snapshot_between(previous, version)) {
+        retained.insert({block, previous});
+      } else {
+        retained.erase({block, previous});
+      }
+      Sequence& current = versions.at(block.value());
+      if (version < current) retained.insert({block, version});
+      current = std::max(current, version);
     }
+  }
+
+  void add_snapshot(Sequence snapshot) {
+    if (snapshot > decided_through) snapshots.insert(snapshot);
+  }
+
+  void merge_snapshots(const std::set<Sequence>& listed, Sequence listed_through) {
+    for (const Sequence snapshot : listed) add_snapshot(snapshot);
+    decided_through = std::max(decided_through, listed_through);
+    const auto is_deleted = [&](Sequence snapshot) {
+      return snapshot <= listed_through && !listed.contains(snapshot);
+    };
+    if (std::erase_if(snapshots, is_deleted) == 0) return;
+    for (const auto& [block, version] : std::exchange(retained, {})) write_run(block, 1, version);
   }
 
   void append(const RecordHeader& header) {
@@ -38,6 +77,8 @@ struct ReplicaModel {
     commit_point = std::max(commit_point, through);
     std::erase_if(tail, [&](const auto& key) {
       if (key.first != epoch || key.second > through) return false;
+      add_snapshot(records.at(key).get_snapshot_stamp());
+      if (records.at(key).kind == RecordKind::kSnapshot) add_snapshot(key.second);
       write_run(records.at(key).first_block, records.at(key).block_count, key.second);
       for (SequenceSet& sequences : coverage) sequences.add(key.second, key.second + 1);
       return true;
@@ -49,13 +90,22 @@ struct ReplicaModel {
     for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
       coverage.at(chunk).remove(Sequence(), through + 1);
       const auto blocks = std::span(versions).subspan(chunk * kBlocksPerChunk, kBlocksPerChunk);
-      if (std::ranges::max(blocks) <= through) std::ranges::fill(blocks, Sequence());
+      if (std::ranges::max(blocks) > through) continue;
+      std::ranges::fill(blocks, Sequence());
+      std::erase_if(retained,
+                    [&](const BlockVersion& old) { return get_chunk(old.block).value() == chunk; });
     }
   }
 
+  uint64_t count_retained_blocks() const {
+    return std::ranges::count(retained, false,
+                              [](const BlockVersion& old) { return is_zero_version(old.version); });
+  }
+
   uint64_t count_stored_blocks() const {
-    return std::ranges::count_if(versions,
-                                 [](Sequence version) { return !is_zero_version(version); });
+    return count_retained_blocks() + std::ranges::count_if(versions, [](Sequence version) {
+             return !is_zero_version(version);
+           });
   }
 
   ChunkBitmap get_data_chunks() const {
@@ -73,7 +123,10 @@ struct ReplicaModel {
   Sequence commit_point;
   std::set<std::pair<Epoch, Sequence>> tail;
   std::array<SequenceSet, kChunkCount> coverage;
-  std::array<Sequence, kBlockCount> versions;
+  std::array<Sequence, kBlockCount> versions;  // The current ones.
+  std::set<BlockVersion> retained;
+  std::set<Sequence> snapshots;
+  Sequence decided_through;
 };
 
 }  // namespace remora::store

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <numeric>
+#include <set>
 
 #include "simulation/io/simulated_disk.h"
 #include "store/log_store.h"
@@ -55,6 +56,17 @@ inline void expect_valid_contents(ReplicaId id, std::span<const BlockIndex> bloc
   EXPECT_TRUE(std::ranges::equal(result.checksums, expected.checksums));
 }
 
+// Checks that no version of a block is listed twice.
+inline std::set<BlockVersion> expand_runs(std::span<const BlockRun> runs) {
+  std::set<BlockVersion> versions;
+  for (const BlockRun& run : runs) {
+    for (uint64_t offset = 0; offset < run.block_count; ++offset) {
+      EXPECT_TRUE(versions.insert({run.first_block + offset, run.version}).second);
+    }
+  }
+  return versions;
+}
+
 struct TestStore {
   explicit TestStore(uint64_t seed = 1, uint64_t segment_count = 64)
       : scheduler(seed),
@@ -102,36 +114,67 @@ struct TestStore {
     return run_operation([&](auto done) { replica.flush(std::move(done)); });
   }
 
-  // Returns the versions of the blocks, whose contents it checks.
-  IoError read(Replica& replica, std::span<const BlockIndex> blocks,
-               std::vector<Sequence>& versions, Sequence min_version = {}) {
+  // Calls `start` with the completion of a read of `blocks`. Returns their versions, and checks
+  // their contents.
+  template <class Start>
+  IoError run_read(Replica& replica, std::span<const BlockIndex> blocks,
+                   std::vector<Sequence>& versions, Start start) {
     return run_operation([&](auto done) {
-      replica.read_blocks(blocks, min_version, ReadPriority::kGuest,
-                          [&, done](IoError error, const BlockData& data) {
-                            if (error == IoError::kNone)
-                              expect_valid_contents(replica.get_info().id, blocks, data);
-                            versions.assign(data.versions.begin(), data.versions.end());
-                            done(error);
-                          });
+      start([&, done](IoError error, const BlockData& data) {
+        if (error == IoError::kNone) expect_valid_contents(replica.get_info().id, blocks, data);
+        versions.assign(data.versions.begin(), data.versions.end());
+        done(error);
+      });
     });
   }
 
-  std::vector<BlockRun> list(Replica& replica, Sequence min_version = Sequence(1)) {
+  IoError read(Replica& replica, std::span<const BlockIndex> blocks,
+               std::vector<Sequence>& versions, Sequence min_version = {}) {
+    return run_read(replica, blocks, versions, [&](auto done) {
+      replica.read_blocks(blocks, min_version, ReadPriority::kGuest, done);
+    });
+  }
+
+  // Calls `start` with blocks and the completion of their listing, until all blocks are listed.
+  template <class Start>
+  std::vector<BlockRun> run_listings(Replica& replica, Start start) {
     std::vector<BlockRun> runs;
     const BlockIndex end_block = get_first_block(ChunkIndex(replica.get_info().chunk_count));
     for (BlockIndex block; block < end_block && !testing::Test::HasFailure();) {
       const IoError error = run_operation([&](auto done) {
-        replica.list_blocks({block, end_block}, min_version,
-                            [&, done](IoError error, BlockListing listing) {
-                              EXPECT_GT(listing.end_block, block);
-                              block = listing.end_block;
-                              runs.insert(runs.end(), listing.runs.begin(), listing.runs.end());
-                              done(error);
-                            });
+        start(BlockSet(block, end_block), [&, done](IoError error, BlockListing listing) {
+          EXPECT_GT(listing.end_block, block);
+          for (const BlockRun& run : listing.runs) {
+            EXPECT_GE(run.first_block, block);
+            EXPECT_LE(run.first_block + run.block_count, listing.end_block);
+          }
+          block = listing.end_block;
+          runs.insert(runs.end(), listing.runs.begin(), listing.runs.end());
+          done(error);
+        });
       });
       EXPECT_EQ(error, IoError::kNone);
     }
     return runs;
+  }
+
+  std::vector<BlockRun> list(Replica& replica, Sequence min_version = Sequence(1)) {
+    return run_listings(replica, [&](const BlockSet& blocks, auto done) {
+      replica.list_blocks(blocks, min_version, done);
+    });
+  }
+
+  std::vector<BlockRun> list_versions(Replica& replica, Sequence min_version = Sequence(1)) {
+    return run_listings(replica, [&](const BlockSet& blocks, auto done) {
+      replica.list_versions(blocks, min_version, done);
+    });
+  }
+
+  std::vector<BlockRun> list_snapshot(Replica& replica, Sequence snapshot,
+                                      Sequence min_version = Sequence(1)) {
+    return run_listings(replica, [&](const BlockSet& blocks, auto done) {
+      replica.list_snapshot_blocks(snapshot, blocks, min_version, done);
+    });
   }
 
   sim::Scheduler scheduler;

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "store/format/map_rows.h"
 #include "store/test_store.h"
 
 namespace remora::store {
@@ -23,7 +24,9 @@ class StoreFixture : public testing::Test, protected TestStore {
   Replica& get_replica() { return *store->find_replica(kReplicaId); }
 
   RecordHeader make_header(uint64_t first_block, uint32_t block_count, RecordKind kind) const {
-    return {kEpoch, last_sequence + 1, BlockIndex(first_block), block_count, kind, AttachmentId()};
+    RecordHeader header{kEpoch, last_sequence + 1, BlockIndex(first_block), block_count, kind, {}};
+    header.set_snapshot_stamp(stamp);
+    return header;
   }
 
   // Appends a record, waits until it is durable, and commits it.
@@ -81,8 +84,31 @@ class StoreFixture : public testing::Test, protected TestStore {
     return offsets;
   }
 
+  // Returns the number of summaries.
+  uint64_t convert_summaries_to_version_two() {
+    MapBatch batch;
+    const auto parse_row = [&](const RowKey& key, google::protobuf::MessageLite& message) {
+      const auto row = map_state.rows.extract(encode_key(key));
+      return row && message.ParseFromString(row.mapped().substr(2 * sizeof(uint32_t)));
+    };
+    proto::StoreCheckpoint checkpoint;
+    EXPECT_TRUE(parse_row({Table::kCheckpoint}, checkpoint));
+    checkpoint.clear_initial_map_version();
+    put_row(batch, {Table::kCheckpoint}, checkpoint);
+    for (SegmentIndex segment = 0; segment < disk.get_size_bytes() / kMinSegmentBytes; ++segment) {
+      proto::SegmentSummary summary;
+      if (!parse_row({Table::kSegmentSummary, 0, segment}, summary)) continue;
+      summary.clear_checksums();
+      summary.clear_freed_extents();
+      put_row(batch, {Table::kOldSegmentSummary, segment, 1}, summary);
+    }
+    for (const MapBatch::Change& change : batch.changes) map_state.rows[change.key] = change.value;
+    return batch.changes.size() - 1;
+  }
+
   StoreId store_id;
   Sequence last_sequence;
+  Sequence stamp;
   std::map<BlockIndex, Sequence> versions;  // Of the blocks with data.
 };
 

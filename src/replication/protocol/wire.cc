@@ -31,6 +31,10 @@ absl::Status check_record_header(const RecordHeader& header, uint64_t chunk_coun
     return absl::InvalidArgumentError(
         fmt::format("record has epoch={} and sequence={}", header.epoch, header.sequence));
   }
+  if (header.get_snapshot_stamp() >= header.sequence) {
+    return absl::InvalidArgumentError(fmt::format("record has sequence={} and snapshot_stamp={}",
+                                                  header.sequence, header.get_snapshot_stamp()));
+  }
   switch (header.kind) {
     case RecordKind::kData:
       return check_data_range(header.first_block, header.block_count, chunk_count);
@@ -39,6 +43,8 @@ absl::Status check_record_header(const RecordHeader& header, uint64_t chunk_coun
     case RecordKind::kRelease:
       if (header.first_block == BlockIndex() && header.block_count == 0) return absl::OkStatus();
       return absl::InvalidArgumentError("release record has a block range");
+    case RecordKind::kSnapshot:  // No owner sends it.
+      break;
   }
   return absl::InvalidArgumentError(
       fmt::format("record kind={} is unknown", static_cast<uint32_t>(header.kind)));

@@ -102,10 +102,15 @@ void Checkpointer::write_batch() {
 }
 
 absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader, MapBatch& batch) {
-  std::vector<std::pair<ReplicaKey, const MapDelta*>> deltas;
+  std::vector<MapMerger::ReplicaDelta> deltas;
+  deltas.reserve(replicas.size());
   std::ranges::sort(replicas, {}, &FrozenReplica::key);
   for (FrozenReplica& replica : replicas) {
-    deltas.emplace_back(replica.key, replica.delta);
+    deltas.push_back({replica.key, replica.delta, &replica.history});
+  }
+  REMORA_ASSIGN_OR_RETURN(result, merger.merge_deltas(deltas, checkpoint, reader, batch));
+  for (FrozenReplica& replica : replicas) {
+    SnapshotState::encode_merged_history(replica.history, *replica.state);
     if (replica.is_purged) {
       delete_row(batch, {Table::kReplica, replica.key});
     } else {
@@ -115,7 +120,6 @@ absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader,
   }
   DeletionMarkers::write_rows(deletions, batch);
   put_row(batch, {Table::kCheckpoint}, checkpoint);
-  REMORA_ASSIGN_OR_RETURN(result, merger.merge_deltas(deltas, checkpoint, reader, batch));
   return absl::OkStatus();
 }
 
@@ -123,6 +127,7 @@ absl::Status Checkpointer::Job::fill_batch(MapMerger& merger, MapReader& reader,
 void Checkpointer::confirm_checkpoint() {
   durable_ = job_.checkpoint;
   cache_.invalidate_loads();
+  replicas_.confirm_checkpoint(job_.replicas);
   write_superblock(durable_.number(), &Checkpointer::update_segments);
 }
 

@@ -71,7 +71,7 @@ void LiveBlockScan::look_up_slice() {
     if (state == nullptr || context_.device.is_failed()) continue;
     if (std::ranges::count(references, std::optional<uint32_t>(), &BlockReference::checksum) != 0)
       return look_up_pages(references);
-    add_live_blocks(state->get_map(), references);
+    add_live_blocks(*state, references);
   }
   timer_.start(pace_.pause / 2, [this] { look_up_slice(); });
 }
@@ -81,25 +81,46 @@ void LiveBlockScan::look_up_pages(std::span<const BlockReference> references) {
   std::ranges::transform(references, slice_blocks_.begin(), &BlockReference::block);
   context_.replicas.load_blocks(references.front().replica_key, slice_blocks_,
                                 [this, references](IoError, ReplicaState* state) {
-                                  if (state != nullptr)
-                                    add_live_blocks(state->get_map(), references);
+                                  if (state != nullptr && !state->get_snapshots().empty())
+                                    return look_up_versions(references);
+                                  if (state != nullptr) add_live_blocks(*state, references);
                                   timer_.start(pace_.pause / 2, [this] { look_up_slice(); });
                                 });
 }
 
-void LiveBlockScan::add_live_blocks(const BlockMap& map,
+void LiveBlockScan::look_up_versions(std::span<const BlockReference> references) {
+  context_.versions.load_versions(
+      references.front().replica_key, {.blocks = make_block_set(slice_blocks_)},
+      [this, references](IoError, ReplicaState*, const FoundVersions& found) {
+        for (BlockReference reference : references) {
+          for (const VersionRun& run : find_block_versions(found.runs, reference.block)) {
+            reference.checksum = run.entry.checksum;
+            if (run.entry.address == reference.address) add_block(reference);
+          }
+        }
+        timer_.start(pace_.pause / 2, [this] { look_up_slice(); });
+      });
+}
+
+void LiveBlockScan::add_live_blocks(ReplicaState& state,
                                     std::span<const BlockReference> references) {
+  const BlockMap& map = state.get_map();
+  const bool is_overwritten_garbage = state.get_snapshots().empty();
   for (BlockReference reference : references) {
     if (map.get_summary(get_chunk(reference.block)) == kEmptySummary) continue;
-    if (!reference.checksum ||
-        (map.has_recent_entry(reference.block) && map.is_loaded(reference.block))) {
+    if (!reference.checksum || (is_overwritten_garbage && map.has_recent_entry(reference.block) &&
+                                map.is_loaded(reference.block))) {
       const BlockEntry entry = map.get_entry(reference.block);
       if (entry.address != reference.address) continue;
       reference.checksum = entry.checksum;
     }
-    Block*& block = blocks_by_offset_[reference.address - first_address_];
-    if (block == nullptr) block = &blocks_.emplace_back(Block{reference, {}});
+    add_block(reference);
   }
+}
+
+void LiveBlockScan::add_block(const BlockReference& reference) {
+  Block*& block = blocks_by_offset_[reference.address - first_address_];
+  if (block == nullptr) block = &blocks_.emplace_back(Block{reference, {}});
 }
 
 void LiveBlockScan::read_windows() {
@@ -161,6 +182,8 @@ void LiveBlockScan::report_damage() {
   damaged_blocks_.pop_back();
   context_.replicas.load_blocks(damaged.replica_key, std::span(&damaged.block, 1),
                                 [this, &damaged](IoError, ReplicaState* state) {
+                                  if (state != nullptr && !state->get_snapshots().empty())
+                                    return report_damaged_version(damaged);
                                   const BlockEntry entry =
                                       state == nullptr ? BlockEntry()
                                                        : state->get_map().get_entry(damaged.block);
@@ -169,6 +192,15 @@ void LiveBlockScan::report_damage() {
                                   }
                                   timer_.start(Duration::zero(), [this] { report_damage(); });
                                 });
+}
+
+void LiveBlockScan::report_damaged_version(const Block& damaged) {
+  context_.versions.load_versions(
+      damaged.replica_key, {.blocks = {damaged.block, damaged.block + 1}},
+      [this, &damaged](IoError, ReplicaState* state, const FoundVersions& found) {
+        if (state != nullptr) state->mark_damaged(found.runs, damaged.address);
+        timer_.start(Duration::zero(), [this] { report_damage(); });
+      });
 }
 
 }  // namespace remora::store

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/background/checkpointer.h"
+#include "store/replica/version_loader.h"
 
 namespace remora::store {
 
@@ -13,6 +14,7 @@ class LiveBlockScan {
     Device& device;
     Geometry geometry;
     ReplicaTable& replicas;
+    VersionLoader& versions;
     const Checkpointer& checkpointer;
   };
   // A pause lasts at least one iteration of the event loop, so only larger steps can raise the rate
@@ -40,13 +42,17 @@ class LiveBlockScan {
   void look_up_slice();
   // For blocks of older summaries, whose checksums are only in their pages.
   void look_up_pages(std::span<const BlockReference> references);
-  void add_live_blocks(const BlockMap& map, std::span<const BlockReference> references);
+  // The same if they may be retained.
+  void look_up_versions(std::span<const BlockReference> references);
+  void add_live_blocks(ReplicaState& state, std::span<const BlockReference> references);
+  void add_block(const BlockReference& reference);
   void read_windows();
   // Returns false if no live block is left to read.
   bool read_next_window();
   void read_extent(uint64_t first_offset, uint64_t end_offset);
   void verify_window(uint64_t first_offset, MutableBytes data, IoError error);
   void report_damage();
+  void report_damaged_version(const Block& damaged);
 
   Context context_;
   Timer timer_;

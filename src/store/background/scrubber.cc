@@ -10,15 +10,15 @@ constexpr Duration kPause = 1ms;
 }  // namespace
 
 Scrubber::Scrubber(Device& device, const Geometry& geometry, SegmentTable& segments,
-                   ReplicaTable& replicas, Checkpointer& checkpointer, CheckpointTrigger& trigger,
-                   Duration period)
+                   ReplicaTable& replicas, VersionLoader& versions, Checkpointer& checkpointer,
+                   CheckpointTrigger& trigger, Duration period)
     : device_(device),
       geometry_(geometry),
       segments_(segments),
       checkpointer_(checkpointer),
       trigger_(trigger),
       segment_period_(period / geometry.segment_count),
-      scan_({device, geometry, replicas, checkpointer}),
+      scan_({device, geometry, replicas, versions, checkpointer}),
       timer_(device.get_loop()) {}
 
 // With a random phase, runs that are shorter than `segment_period_` keep the mean speed. The

@@ -10,7 +10,8 @@ namespace remora::store {
 class Scrubber {
  public:
   Scrubber(Device& device, const Geometry& geometry, SegmentTable& segments, ReplicaTable& replicas,
-           Checkpointer& checkpointer, CheckpointTrigger& trigger, Duration period);
+           VersionLoader& versions, Checkpointer& checkpointer, CheckpointTrigger& trigger,
+           Duration period);
 
   void start();
 

@@ -10,9 +10,10 @@
 namespace remora {
 
 enum class RecordKind : uint32_t {
-  kData = 1,     // 1 to kMaxTransferBlocks blocks inside one chunk.
-  kZero = 2,     // 1 to kMaxZeroBlocks blocks, in any number of chunks.
-  kRelease = 3,  // No blocks. The last record of its epoch.
+  kData = 1,      // 1 to kMaxTransferBlocks blocks inside one chunk.
+  kZero = 2,      // 1 to kMaxZeroBlocks blocks, in any number of chunks.
+  kRelease = 3,   // No blocks. The last record of its epoch.
+  kSnapshot = 4,  // No blocks. Its sequence becomes a snapshot when it commits.
 };
 
 inline constexpr uint64_t kMaxZeroBlocks = 256 * kBlocksPerChunk;
@@ -23,9 +24,19 @@ struct RecordHeader {
   BlockIndex first_block;
   uint32_t block_count = 0;
   RecordKind kind = RecordKind::kData;
-  AttachmentId successor_id;  // Of a release. Zero is a detach.
+  AttachmentId successor_id;  // Of a release, where zero is a detach. Otherwise the stamp.
 
   uint32_t get_data_block_count() const { return kind == RecordKind::kData ? block_count : 0; }
+  bool is_write() const { return kind == RecordKind::kData || kind == RecordKind::kZero; }
+
+  // The *stamp* is the sequence of the last kSnapshot record before this one, or zero. It tells a
+  // replica that missed that record which versions to retain. A release has none.
+  Sequence get_snapshot_stamp() const {
+    return Sequence(kind == RecordKind::kRelease ? 0 : successor_id.value());
+  }
+  void set_snapshot_stamp(Sequence stamp) {
+    if (kind != RecordKind::kRelease) successor_id = AttachmentId(stamp.value());
+  }
 };
 static_assert(sizeof(RecordHeader) == 40 && PackedStruct<RecordHeader>);
 

@@ -6,7 +6,25 @@
 // add_coverage() may be lost until a later flush() completes, without holding back other
 // mutations; and add_coverage() never survives without the write_blocks() that completed before it.
 //
-// Callers validate what they receive from peers: a range outside the replica is a failed check.
+// Callers validate what they receive from peers: a range outside the replica is a failed check, and
+// so is a record whose stamp is not below its sequence.
+//
+// Snapshots (snapshot_set.h). A replica keeps each block's highest version in each interval. The
+// highest of all is *current*, and the others are *retained*. The result does not depend on the
+// order of records and fills, provided that callers meet these obligations:
+//
+// 1. Before a replica receives a version, it knows the last undeleted snapshot below that version.
+//    So an owner stamps every record (record.h), and takes over the stamp from its predecessor. A
+//    fill's source calls get_snapshots() after it has listed and read, and its target passes that
+//    set to merge_snapshots() before write_blocks(), write_damaged_block() and add_coverage().
+//    Otherwise the snapshot may silently lose versions.
+// 2. A set lists every undeleted snapshot up to its `decided_through`, which is a committed
+//    sequence. That includes a snapshot whose creation may still succeed.
+// 3. A chunk covers a sequence only if each block that it wrote has a version from that sequence to
+//    the end of its interval. So a fill uses list_versions() and read_versions(), and adds coverage
+//    after the chunk's last version. list_blocks() and read_blocks() omit retained versions.
+// 4. The store does not know whether a snapshot is complete here. A block is valid at `snapshot` if
+//    its version is at least Coverage::find_last_gap(chunk, snapshot).
 #pragma once
 
 #include <optional>
@@ -21,6 +39,7 @@
 #include "io/io_error.h"
 #include "store/contract/coverage.h"
 #include "store/contract/record.h"
+#include "store/contract/snapshot_set.h"
 
 namespace remora {
 
@@ -32,8 +51,15 @@ struct BlockRun {
   bool is_zero = false;
 };
 
+struct BlockVersion {
+  BlockIndex block;
+  Sequence version;
+
+  auto operator<=>(const BlockVersion&) const = default;
+};
+
 struct BlockListing {
-  std::vector<BlockRun> runs;  // Ascending and disjoint.
+  std::vector<BlockRun> runs;  // By first block and version. Disjoint, except in list_versions().
   BlockIndex end_block;        // Of the listed prefix; above the first block.
 };
 
@@ -82,18 +108,30 @@ class Replica {
   virtual std::vector<EpochTail> get_tails() const = 0;  // Non-empty ones, by ascending epoch.
   virtual Release get_release() const = 0;
   virtual bool is_promoted() const = 0;
-  // The chunks that have a block with data. May include zeroed ones until the next checkpoint.
+  // The chunks that have a current version with data. May include zeroed ones until the next
+  // checkpoint.
   virtual const ChunkBitmap& get_data_chunks() const = 0;
-  // Of the blocks with data. May count overwritten and zeroed ones until the next checkpoint.
+  // Of the current and retained versions with data. May count overwritten and zeroed ones until the
+  // next checkpoint, and those of deleted snapshots until they are freed.
   virtual uint64_t estimate_live_bytes() const = 0;
-  // Blocks whose current version failed verification in a read, in cleaning or in a scrub.
+  // The part of that which is not current, as of the last checkpoint.
+  virtual uint64_t estimate_retained_bytes() const = 0;
+  // The current and retained versions that failed verification in a read, in cleaning or in a
+  // scrub, in ascending order. A mark ends when its version is repaired or no longer kept.
+  virtual std::vector<BlockVersion> get_damaged_versions() const = 0;
+  // The blocks of those versions.
   virtual const BlockSet& get_damaged_blocks() const = 0;
+  virtual const SnapshotSet& get_snapshots() const = 0;
 
   // Empty until set_label().
   virtual const std::string& get_label() const = 0;
 
   // Replaces the label with a non-empty one, which is opaque. Needs no free space.
   virtual void set_label(std::string_view label) = 0;
+  // Applies SnapshotSet::merge_set(), atomically. Needs no free space, and writes nothing if the
+  // set does not change. The versions that only deleted snapshots contain disappear at once. Their
+  // space is freed in the background, which continues after a restart.
+  virtual void merge_snapshots(const SnapshotSet& snapshots) = 0;
   // These five ignore values that are not newer, and need no free space.
   // New chunks are unwritten, and cover the sequences that every chunk covers. Stops at the
   // largest volume size.
@@ -103,7 +141,8 @@ class Replica {
   virtual void mark_promoted() = 0;
   // Applies the tail records of `epoch` up to `through`: a block takes the record's version if
   // that is higher, and every chunk's coverage gains the sequence. Runs for every write, and starts
-  // no disk write by itself.
+  // no disk write by itself. A record first adds its stamp to the snapshots, and a kSnapshot record
+  // also its sequence, unless they are deleted.
   virtual void commit(Epoch epoch, Sequence through) = 0;
   // commit(epoch, end), then drops the remaining tail records of `epoch`.
   virtual void end_epoch(Epoch epoch, Sequence end) = 0;
@@ -138,14 +177,37 @@ class Replica {
   // so that a thin or barely changed volume is listed in few calls.
   virtual void list_blocks(const BlockSet& blocks, Sequence min_version,
                            Callback<void(IoError, BlockListing)> done) = 0;
-  // Merges committed blocks from a fill: a higher version wins, and an equal version replaces a
-  // damaged block. `checksums` and `data` hold the at most kMaxTransferBlocks blocks of the
-  // non-zero runs, and are copied. The blocks are visible when `done` runs.
+
+  // These two are read_blocks() and list_blocks() for each block's highest version up to
+  // `snapshot`. They also fail with kOutdated if get_snapshots() lacks `snapshot` when the blocks
+  // are looked up.
+  virtual void read_snapshot_blocks(Sequence snapshot, std::span<const BlockIndex> blocks,
+                                    Sequence min_version, ReadPriority priority,
+                                    Callback<void(IoError, const BlockData&)> done) = 0;
+  // With `min_version` one above an earlier snapshot, lists the difference between the two, and
+  // reads only the map of chunks that were written after the earlier one. The prefix may end at any
+  // block.
+  virtual void list_snapshot_blocks(Sequence snapshot, const BlockSet& blocks, Sequence min_version,
+                                    Callback<void(IoError, BlockListing)> done) = 0;
+  // list_blocks() with retained versions too. A version that existed at the call is listed, or a
+  // higher one of its interval. The prefix may end at any block.
+  virtual void list_versions(const BlockSet& blocks, Sequence min_version,
+                             Callback<void(IoError, BlockListing)> done) = 0;
+  // For each of up to kMaxTransferBlocks `versions`, in ascending order, reads the block's highest
+  // version in the same interval. A block may occur repeatedly. Fails with kOutdated if that
+  // version is below the requested one, as after a trim.
+  virtual void read_versions(std::span<const BlockVersion> versions, ReadPriority priority,
+                             Callback<void(IoError, const BlockData&)> done) = 0;
+
+  // Merges committed blocks from a fill: in each interval a higher version wins, and an equal
+  // version replaces a damaged one. Runs may overlap, in any order. `checksums` and `data` hold the
+  // at most kMaxTransferBlocks blocks of the non-zero runs, and are copied. The blocks are visible
+  // when `done` runs.
   virtual void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums,
                             Bytes data, Completion done) = 0;
   // Records that `block` has `version` but that its data is unavailable, as a damaged block. A
-  // stored version that is at least as high stays. Like any damage mark, this one is durable only
-  // after a checkpoint; a read of the block fails in any case.
+  // stored version of its interval that is at least as high stays. Like any damage mark, this one
+  // is durable only after a checkpoint; a read of the block fails in any case.
   virtual void write_damaged_block(BlockIndex block, Sequence version, Completion done) = 0;
   virtual void add_coverage(ChunkIndex begin_chunk, ChunkIndex end_chunk,
                             const SequenceSet& sequences) = 0;
@@ -170,6 +232,7 @@ struct StoreUsage {
   // The uncommitted data that each replica's owner may have. The store still accepts that much for
   // every replica once it is nearly full, because a refused record blocks all later ones.
   uint64_t append_window_bytes = UINT64_MAX;
+  uint64_t retained_bytes = 0;  // Part of `live_bytes`; see Replica::estimate_retained_bytes().
 
   // Appends with data will soon be refused. Owners stop sequencing them, and copies stop.
   bool is_nearly_full() const { return available_bytes == 0; }

@@ -73,7 +73,7 @@ std::optional<BatchHeader> decode_batch_header(Bytes block, uint64_t nonce, Addr
   Bytes remainder = block;
   const auto header = consume_struct<BatchHeader>(remainder);
   if (!header || header->nonce != nonce || header->address != address ||
-      header->format_version != kFormatVersion || header->record_bytes > remainder.size() ||
+      header->format_version != kBatchFormatVersion || header->record_bytes > remainder.size() ||
       header->checksum != compute_header_checksum(block, header->record_bytes)) {
     return std::nullopt;
   }

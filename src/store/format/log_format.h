@@ -13,11 +13,12 @@
 
 namespace remora::store {
 
-inline constexpr uint32_t kFormatVersion = 1;
+// The same in data file versions 1 and 2, so that a log of either is replayed.
+inline constexpr uint32_t kBatchFormatVersion = 1;
 
 struct BatchHeader {
   uint32_t checksum = 0;  // Of the remaining fields and the records.
-  uint32_t format_version = kFormatVersion;
+  uint32_t format_version = kBatchFormatVersion;
   // Secret, and drawn at each start. Neither guest data nor a batch of an earlier run has it.
   uint64_t nonce = 0;
   uint64_t position = 0;          // Counts batches.
@@ -99,11 +100,21 @@ struct LabelEntry {
   uint32_t offset_bytes = 0;
   std::array<char, 32> part{};
 };
+// One part of a SnapshotSet. Its parts are consecutive records, and it is merged with the last one.
+struct SnapshotSetEntry {
+  static constexpr uint32_t kPartSize = 4;
+
+  Sequence decided_through;
+  uint32_t snapshot_count = 0;
+  uint32_t first_index = 0;
+  std::array<Sequence, kPartSize> part{};
+};
 
 // The index of an alternative is its type on disk: only append to this list.
-using LogEntry = std::variant<CreateEntry, DeleteEntry, PromiseEntry, Release, PromoteEntry,
-                              CommitEntry, EndEpochEntry, TrimEntry, AppendEntry, FillRunEntry,
-                              FillCoverageEntry, FillSyncedEntry, GrowEntry, LabelEntry>;
+using LogEntry =
+    std::variant<CreateEntry, DeleteEntry, PromiseEntry, Release, PromoteEntry, CommitEntry,
+                 EndEpochEntry, TrimEntry, AppendEntry, FillRunEntry, FillCoverageEntry,
+                 FillSyncedEntry, GrowEntry, LabelEntry, SnapshotSetEntry>;
 
 // One mutation of one replica. On disk: a prefix, the entry, and a checksum per data block.
 struct LogRecord {

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/status_macros.h"
+#include "store/format/history_rows.h"
 #include "store/format/page_patch.h"
 
 namespace remora::store {
@@ -14,8 +15,6 @@ namespace {
 constexpr size_t kTablePrefixBytes = sizeof(RowKey::table);
 constexpr size_t kOwnerPrefixBytes = kTablePrefixBytes + sizeof(RowKey::owner);
 
-// About the size of a sequentially written page.
-constexpr size_t kMaxPatchBytes = 300;
 constexpr size_t kValuePrefixBytes = 2 * sizeof(uint32_t);
 
 uint32_t compute_row_checksum(std::string_view key, Bytes versioned_message) {
@@ -37,6 +36,48 @@ bool has_valid_checksum(std::string_view key, std::string_view value) {
   return value.size() >= kValuePrefixBytes && checksum == compute_row_checksum(key, bytes);
 }
 
+bool is_in_table(std::string_view key, Table table) {
+  return key.starts_with(static_cast<char>(table));
+}
+
+// A compaction may patch pages and segment summaries before the superblock is converted. Their
+// layout is that of version 3, and with that number the earlier release can still read them.
+uint32_t get_row_version(std::string_view key) {
+  return is_in_table(key, Table::kPage) || is_in_table(key, Table::kSegmentSummary)
+             ? 3
+             : kMapFormatVersion;
+}
+
+// `value` is kValuePrefixBytes of any content, and a message.
+std::string complete_value(std::string_view key, std::string value) {
+  const uint32_t version = get_row_version(key);
+  std::memcpy(&value[sizeof(uint32_t)], &version, sizeof(version));
+  const uint32_t checksum = compute_row_checksum(key, view_text(value).subspan(sizeof(uint32_t)));
+  std::memcpy(value.data(), &checksum, sizeof(checksum));
+  return value;
+}
+
+std::string encode_value(std::string_view key, const google::protobuf::MessageLite& message) {
+  std::string value(kValuePrefixBytes, '\0');
+  message.AppendToString(&value);
+  return complete_value(key, std::move(value));
+}
+
+std::string append_patches(std::string text, std::span<const std::string_view> patches) {
+  for (const std::string_view patch : patches) text += patch;
+  return text;
+}
+
+}  // namespace
+
+std::string encode_key(const RowKey& key) {
+  std::string text;
+  append_bytes(view_struct(key.table), text);
+  append_bytes(view_struct(htobe32(key.owner)), text);
+  append_bytes(view_struct(htobe64(key.index)), text);
+  return text;
+}
+
 absl::Status decode_value(const RowKey& key, std::string_view value,
                           google::protobuf::MessageLite& message) {
   if (!has_valid_checksum(encode_key(key), value)) return make_malformed_row_error(key);
@@ -53,21 +94,48 @@ absl::Status decode_value(const RowKey& key, std::string_view value,
   return absl::OkStatus();
 }
 
-// `value` is kValuePrefixBytes of any content, and a message.
-std::string complete_value(std::string_view key, std::string value) {
-  std::memcpy(&value[sizeof(uint32_t)], &kMapFormatVersion, sizeof(kMapFormatVersion));
-  const uint32_t checksum = compute_row_checksum(key, view_text(value).subspan(sizeof(uint32_t)));
-  std::memcpy(value.data(), &checksum, sizeof(checksum));
-  return value;
+void put_row(MapBatch& batch, const RowKey& key, const google::protobuf::MessageLite& message) {
+  std::string encoded_key = encode_key(key);
+  std::string value = encode_value(encoded_key, message);
+  batch.changes.push_back({MapBatch::Kind::kPut, std::move(encoded_key), std::move(value)});
 }
 
-std::string encode_value(std::string_view key, const google::protobuf::MessageLite& message) {
-  std::string value(kValuePrefixBytes, '\0');
-  message.AppendToString(&value);
-  return complete_value(key, std::move(value));
+void add_patch(MapBatch& batch, const RowKey& key, std::string patch) {
+  batch.changes.push_back({MapBatch::Kind::kPatch, encode_key(key), std::move(patch)});
 }
 
-// `page` is empty. `message` is scratch space, whose reuse saves allocations.
+void delete_row(MapBatch& batch, const RowKey& key) {
+  batch.changes.push_back({MapBatch::Kind::kDelete, encode_key(key), {}});
+}
+
+absl::Status read_row(MapReader& reader, const RowKey& key,
+                      google::protobuf::MessageLite& message) {
+  REMORA_ASSIGN_OR_RETURN(const MapReader::Rows rows,
+                          reader.find_rows(std::array{encode_key(key)}));
+  message.Clear();
+  const std::optional<std::string>& value = rows.front();
+  return value ? decode_value(key, *value, message) : absl::OkStatus();
+}
+
+absl::Status scan_table(MapReader& reader, Table table, std::optional<uint32_t> owner,
+                        google::protobuf::MessageLite& message,
+                        absl::FunctionRef<absl::Status(const RowKey&)> visit) {
+  const RowKey first_key{table, owner.value_or(0)};
+  const std::string prefix =
+      encode_key(first_key).substr(0, owner ? kOwnerPrefixBytes : kTablePrefixBytes);
+  return reader.scan_rows(prefix, [&](std::string_view encoded_key, std::string_view value) {
+    const std::optional<RowKey> key = decode_key(encoded_key);
+    if (!key) return make_malformed_row_error(first_key);
+    const absl::Status status = decode_value(*key, value, message);
+    return status.ok() ? visit(*key) : status;
+  });
+}
+
+absl::Status make_malformed_row_error(const RowKey& key) {
+  return absl::DataLossError(fmt::format("map database row {}/{}/{} is malformed",
+                                         static_cast<char>(key.table), key.owner, key.index));
+}
+
 absl::Status decode_page(const RowKey& key, std::string_view value, proto::MapPage& message,
                          RunList& page) {
   REMORA_RETURN_IF_ERROR(decode_value(key, value, message));
@@ -119,111 +187,22 @@ void encode_page(const RunList& page, bool is_zero_page, proto::MapPage& message
   }
 }
 
-bool is_summary_key(std::string_view key) {
-  return key.starts_with(static_cast<char>(Table::kSegmentSummary));
-}
-
-std::string append_patches(std::string text, std::span<const std::string_view> patches) {
-  for (const std::string_view patch : patches) text += patch;
-  return text;
-}
-
-}  // namespace
-
-std::string encode_key(const RowKey& key) {
-  std::string text;
-  append_bytes(view_struct(key.table), text);
-  append_bytes(view_struct(htobe32(key.owner)), text);
-  append_bytes(view_struct(htobe64(key.index)), text);
-  return text;
-}
-
-void put_row(MapBatch& batch, const RowKey& key, const google::protobuf::MessageLite& message) {
-  std::string encoded_key = encode_key(key);
-  std::string value = encode_value(encoded_key, message);
-  batch.changes.push_back({MapBatch::Kind::kPut, std::move(encoded_key), std::move(value)});
-}
-
-void add_patch(MapBatch& batch, const RowKey& key, std::string patch) {
-  batch.changes.push_back({MapBatch::Kind::kPatch, encode_key(key), std::move(patch)});
-}
-
-void delete_row(MapBatch& batch, const RowKey& key) {
-  batch.changes.push_back({MapBatch::Kind::kDelete, encode_key(key), {}});
-}
-
-absl::Status read_row(MapReader& reader, const RowKey& key,
-                      google::protobuf::MessageLite& message) {
-  REMORA_ASSIGN_OR_RETURN(const MapReader::Rows rows,
-                          reader.find_rows(std::array{encode_key(key)}));
-  message.Clear();
-  const std::optional<std::string>& value = rows.front();
-  return value ? decode_value(key, *value, message) : absl::OkStatus();
-}
-
-absl::Status scan_table(MapReader& reader, Table table, std::optional<uint32_t> owner,
-                        google::protobuf::MessageLite& message,
-                        absl::FunctionRef<absl::Status(const RowKey&)> visit) {
-  const RowKey first_key{table, owner.value_or(0)};
-  const std::string prefix =
-      encode_key(first_key).substr(0, owner ? kOwnerPrefixBytes : kTablePrefixBytes);
-  return reader.scan_rows(prefix, [&](std::string_view encoded_key, std::string_view value) {
-    const std::optional<RowKey> key = decode_key(encoded_key);
-    if (!key) return make_malformed_row_error(first_key);
-    const absl::Status status = decode_value(*key, value, message);
-    return status.ok() ? visit(*key) : status;
-  });
-}
-
-absl::Status make_malformed_row_error(const RowKey& key) {
-  return absl::DataLossError(fmt::format("map database row {}/{}/{} is malformed",
-                                         static_cast<char>(key.table), key.owner, key.index));
-}
-
-absl::Status read_pages(MapReader& reader, const Geometry& geometry, std::span<const PageId> ids,
-                        absl::FunctionRef<void(size_t, RunList)> visit) {
-  if (ids.empty()) return absl::OkStatus();
-  std::vector<std::string> keys(ids.size());
-  std::ranges::transform(ids, keys.begin(),
-                         [](const PageId& id) { return encode_key(get_page_key(id)); });
-  REMORA_ASSIGN_OR_RETURN(const MapReader::Rows rows, reader.find_rows(keys));
-  const auto is_valid = [&](const BlockEntry& entry) {
-    return !entry.has_data() || (entry.address >= geometry.get_address(1) &&
-                                 entry.address.value() < geometry.get_block_count());
-  };
-  proto::MapPage message;
-  for (size_t index = 0; index < ids.size(); ++index) {
-    const RowKey key = get_page_key(ids[index]);
-    const std::optional<std::string>& value = rows[index];
-    RunList page;
-    REMORA_RETURN_IF_ERROR(value ? decode_page(key, *value, message, page) : absl::OkStatus());
-    if (!std::ranges::all_of(page.get_runs(), is_valid, &RunList::Run::entry))
-      return make_malformed_row_error(key);
-    visit(index, std::move(page));
-  }
-  return absl::OkStatus();
-}
-
-void write_page(MapBatch& batch, const PageId& id, const RunList& page, std::string patch) {
-  const RowKey key = get_page_key(id);
-  if (page.empty()) return delete_row(batch, key);
-  // A lookup of a whole row ends at the first sorted run that has it.
-  if (!patch.empty() && patch.size() <= kMaxPatchBytes && page.get_runs().size() > 1) {
-    return add_patch(batch, key, std::move(patch));
-  }
-  proto::MapPage message;
-  encode_page(page, id.index >= kFirstZeroPage, message);
-  put_row(batch, key, message);
-}
-
 std::optional<std::string> combine_patches(std::string_view key,
                                            std::span<const std::string_view> patches) {
-  return is_summary_key(key) ? append_patches("", patches) : combine_page_patches(patches);
+  return is_in_table(key, Table::kSegmentSummary) || is_in_table(key, Table::kHistory)
+             ? append_patches("", patches)
+             : combine_page_patches(patches);
 }
 
 std::string patch_row(std::string_view key, std::optional<std::string_view> value,
                       std::span<const std::string_view> patches) {
-  if (is_summary_key(key)) {
+  if (is_in_table(key, Table::kHistory)) {
+    const RowKey row_key = decode_key(key).value_or(RowKey());
+    proto::MapHistory history;
+    if (value && !decode_value(row_key, *value, history).ok()) return "";
+    return apply_history_patches(row_key, patches, history) ? encode_value(key, history) : "";
+  }
+  if (is_in_table(key, Table::kSegmentSummary)) {
     if (value && !has_valid_checksum(key, *value)) return "";
     return complete_value(
         key, append_patches(value ? std::string(*value) : std::string(kValuePrefixBytes, '\0'),
@@ -244,15 +223,19 @@ bool has_summary_count(const proto::ChunkGroup& message, int count) {
 }
 
 ChunkSummary decode_summary(const proto::ChunkGroup& message, int index) {
+  const uint64_t masks = message.page_masks(index);
   return {Sequence(message.max_versions(index)), Sequence(message.zero_versions(index)),
-          static_cast<uint32_t>(message.page_masks(index)),
-          static_cast<uint32_t>(message.page_masks(index) >> 32U)};
+          masks & (kAllPages | kZeroPageBit), (masks >> 32U) & kAllPages,
+          (masks >> 48U) | ((masks >> 1U) & kZeroPageBit)};
 }
 
 void add_summary(proto::ChunkGroup& message, const ChunkSummary& summary) {
   message.add_max_versions(summary.max_version.value());
   message.add_zero_versions(summary.zero_version.value());
-  message.add_page_masks(summary.page_mask | (uint64_t{summary.dataless_mask} << 32U));
+  const uint64_t history_mask = summary.history_mask;
+  message.add_page_masks(summary.page_mask | ((history_mask & kZeroPageBit) << 1U) |
+                         (uint64_t{summary.dataless_mask} << 32U) |
+                         ((history_mask & kAllPages) << 48U));
 }
 
 absl::StatusOr<ChunkGroup> decode_group(const RowKey& key, const proto::ChunkGroup& message) {

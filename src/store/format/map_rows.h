@@ -12,14 +12,15 @@
 
 namespace remora::store {
 
-// Rows of versions 1 and 2 are read too.
-inline constexpr uint32_t kMapFormatVersion = 3;
+// Rows of versions 1 to 3 are read too.
+inline constexpr uint32_t kMapFormatVersion = 4;
 
 enum class Table : char {
   kCheckpoint = 'C',         // One StoreCheckpoint.
   kDeletionMarker = 'D',     // By replica id.
   kSegmentSummary = 'E',     // By segment.
   kChunkGroup = 'G',         // By replica key and group.
+  kHistory = 'H',            // By replica key and page.
   kJournal = 'J',            // By slot.
   kSegmentGroup = 'L',       // By group.
   kPage = 'P',               // By replica key and page.
@@ -48,6 +49,8 @@ void delete_row(MapBatch& batch, const RowKey& key);
 // Everything below fails with kDataLoss for a malformed row, and with kFailedPrecondition for an
 // intact row of an unknown format version.
 
+absl::Status decode_value(const RowKey& key, std::string_view value,
+                          google::protobuf::MessageLite& message);
 // A row that does not exist reads as an empty message.
 absl::Status read_row(MapReader& reader, const RowKey& key, google::protobuf::MessageLite& message);
 // Parses each row of `table`, or only those of `owner`, into `message` and calls `visit`.
@@ -56,17 +59,16 @@ absl::Status scan_table(MapReader& reader, Table table, std::optional<uint32_t> 
                         absl::FunctionRef<absl::Status(const RowKey&)> visit);
 absl::Status make_malformed_row_error(const RowKey& key);
 
-// Calls `visit` with each index of `ids`, in order, and its page.
-absl::Status read_pages(MapReader& reader, const Geometry& geometry, std::span<const PageId> ids,
-                        absl::FunctionRef<void(size_t, RunList)> visit);
-// Deletes the row of an empty page. If `patch` is given, it turns the row into `page`, and is
-// written instead unless it is large.
-void write_page(MapBatch& batch, const PageId& id, const RunList& page, std::string patch = {});
+// `page` is empty. `message` is scratch space, whose reuse saves allocations.
+absl::Status decode_page(const RowKey& key, std::string_view value, proto::MapPage& message,
+                         RunList& page);
+void encode_page(const RunList& page, bool is_zero_page, proto::MapPage& message);
 // Returns one patch with the effect of all, or nothing if one is malformed.
 std::optional<std::string> combine_patches(std::string_view key,
                                            std::span<const std::string_view> patches);
-// Returns the value of a page or a segment summary after `patches`. If one of the inputs is
-// malformed, so is the result: the error belongs to the row's reader, not to a compaction.
+// Returns the value of a page, a history row or a segment summary after `patches`. If one of the
+// inputs is malformed, so is the result: the error belongs to the row's reader, not to a
+// compaction.
 std::string patch_row(std::string_view key, std::optional<std::string_view> value,
                       std::span<const std::string_view> patches);
 

@@ -4,8 +4,10 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
+#include <bit>
 #include <limits>
 #include <memory_resource>
+#include <ranges>
 
 #include "store/format/run_list.h"
 
@@ -33,10 +35,19 @@ inline constexpr PageIndex kFirstZeroPage = 1U << 31U;
 static_assert(kMaxVolumeBytes / kBlockBytes / kBlocksPerPage <= kFirstZeroPage);
 constexpr PageIndex get_zero_page(ChunkIndex chunk) { return kFirstZeroPage + chunk.value(); }
 
+// The work (block_map.h) of reading a page and freeing its blocks.
+inline constexpr uint64_t kPageWork = 8;
+
 // Masks of a chunk's pages. The zero page has the bit above these.
 inline constexpr uint32_t kAllPages = (1U << kPagesPerChunk) - 1;
+inline constexpr uint32_t kZeroPageBit = 1U << kPagesPerChunk;
 constexpr uint32_t get_page_bit(PageIndex page) {
   return 1U << (page >= kFirstZeroPage ? kPagesPerChunk : page % kPagesPerChunk);
+}
+// Returns the page of `chunk` with the lowest bit in the non-zero `mask`.
+constexpr PageIndex get_lowest_page(ChunkIndex chunk, uint32_t mask) {
+  return (mask & kAllPages) == 0 ? get_zero_page(chunk)
+                                 : get_page(get_first_block(chunk)) + std::countr_zero(mask);
 }
 constexpr uint32_t get_overlapped_pages(uint64_t begin_offset, uint64_t end_offset) {
   return (2U << ((end_offset - 1) / kBlocksPerPage)) - (1U << (begin_offset / kBlocksPerPage));
@@ -50,11 +61,15 @@ inline uint32_t get_overlapped_pages(const RunList& zero_runs) {
 
 struct ChunkSummary {
   Sequence max_version;
-  Sequence zero_version;       // Of a zero extent under the whole chunk. It hides older entries.
-  uint32_t page_mask = 0;      // The pages that the database may have.
-  uint32_t dataless_mask = 0;  // Those of them that a checkpoint left with zeroed blocks only.
+  Sequence zero_version;        // Of a zero extent under the whole chunk. It hides older entries.
+  uint64_t page_mask : 24 = 0;  // The pages that the database may have.
+  uint64_t dataless_mask : 16 = 0;  // Those of them that a checkpoint left with zeroed blocks only.
+  // In a checkpoint, the pages with a history row. In a BlockMap, only its union with `page_mask`
+  // counts: the pages that may have a row of either kind.
+  uint64_t history_mask : 24 = 0;
 
   bool has_page(PageIndex index) const { return (page_mask & get_page_bit(index)) != 0; }
+  bool has_history(PageIndex index) const { return (history_mask & get_page_bit(index)) != 0; }
   bool has_data() const { return (page_mask & kAllPages & ~dataless_mask) != 0; }
   void set_page(PageIndex index, const RunList& page) {
     const uint32_t bit = get_page_bit(index);
@@ -68,6 +83,7 @@ struct ChunkSummary {
   }
   bool operator==(const ChunkSummary&) const = default;
 };
+static_assert(sizeof(ChunkSummary) == 24 && kPagesPerChunk == 16);
 
 // The unit in which summaries are stored. All of them stay in memory.
 inline constexpr uint64_t kChunksPerGroup = 64;
@@ -95,7 +111,11 @@ struct ChunkChange {
 // The changes to a block map between two checkpoints.
 struct MapDelta {
   explicit MapDelta(std::pmr::memory_resource& memory)
-      : blocks(&memory), moves(&memory), chunks(&memory) {}
+      : blocks(&memory),
+        moves(&memory),
+        chunks(&memory),
+        retained_blocks(&memory),
+        retained_zeros(&memory) {}
 
   const ChunkChange* find_change(ChunkIndex chunk) const {
     const auto change = chunks.find(chunk);
@@ -106,6 +126,18 @@ struct MapDelta {
   // The new address of a block, which it gets if it still has the old one.
   PooledBtreeMap<std::pair<BlockIndex, Address>, Address> moves;
   PooledBtreeMap<ChunkIndex, ChunkChange> chunks;
+  // Versions that a snapshot contains, and that lost to a higher one in `blocks`.
+  PooledBtreeMap<std::pair<BlockIndex, Sequence>, BlockEntry> retained_blocks;
+  // The same for zero ranges that lost in `chunks` or in ChunkSummary::zero_version. The value is
+  // the end block, in the same chunk.
+  PooledBtreeMap<std::pair<BlockIndex, Sequence>, BlockIndex> retained_zeros;
 };
+
+// Returns the elements of MapDelta::retained_blocks or MapDelta::retained_zeros in `chunk`.
+template <class Map>
+auto find_retained(Map& retained, ChunkIndex chunk) {
+  return std::ranges::subrange(retained.lower_bound({get_first_block(chunk), Sequence()}),
+                               retained.lower_bound({get_first_block(chunk + 1), Sequence()}));
+}
 
 }  // namespace remora::store

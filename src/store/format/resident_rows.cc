@@ -132,6 +132,18 @@ ChunkSummary ResidentRows::get_summary(ReplicaKey replica_key, ChunkIndex chunk)
                                 : group->second.get_summary(get_group_offset(chunk));
 }
 
+ChunkIndex ResidentRows::find_history_chunk(ReplicaKey replica_key, ChunkIndex from) const {
+  for (auto group = groups_.lower_bound({replica_key, get_group(from)});
+       group != groups_.end() && group->first.first == replica_key; ++group) {
+    for (uint64_t mask = group->second.get_mask(); mask != 0; mask &= mask - 1) {
+      const int offset = std::countr_zero(mask);
+      const ChunkIndex chunk = get_first_chunk(group->first.second) + offset;
+      if (chunk >= from && group->second.get_summary(offset).history_mask != 0) return chunk;
+    }
+  }
+  return kNoChunk;
+}
+
 void ResidentRows::set_summary(ReplicaKey replica_key, ChunkIndex chunk,
                                const ChunkSummary& summary) {
   ChunkGroup& group = groups_[{replica_key, get_group(chunk)}];

@@ -29,6 +29,8 @@ class ResidentRows {
 
   const Groups& get_groups() const { return groups_; }  // Some may be empty.
   ChunkSummary get_summary(ReplicaKey replica_key, ChunkIndex chunk) const;
+  // Returns the lowest chunk at or above `from` that has a history row, or kNoChunk.
+  ChunkIndex find_history_chunk(ReplicaKey replica_key, ChunkIndex from) const;
   void set_summary(ReplicaKey replica_key, ChunkIndex chunk, const ChunkSummary& summary);
 
   // Segments beyond its end have no live block.

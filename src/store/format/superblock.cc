@@ -13,7 +13,7 @@ constexpr std::array<char, 8> kMagic{'r', 'e', 'm', 'o', 'r', 'a', 's', 'b'};
 // The same in every format version.
 struct SlotHeader {
   uint32_t checksum = 0;  // Of the remainder of the block.
-  uint32_t format_version = kFormatVersion;
+  uint32_t format_version = kDataFileFormatVersion;
   std::array<char, 8> magic = kMagic;
   uint32_t message_bytes = 0;
 };
@@ -49,10 +49,10 @@ absl::StatusOr<proto::Superblock> decode_superblock(Bytes slots) {
     if (!header || header->magic != kMagic || header->checksum != compute_slot_checksum(slot)) {
       continue;
     }
-    if (header->format_version != kFormatVersion) {
+    if (header->format_version == 0 || header->format_version > kDataFileFormatVersion) {
       return absl::FailedPreconditionError(
-          fmt::format("the data file has format version {}; this build reads {}",
-                      header->format_version, kFormatVersion));
+          fmt::format("the data file has format version {}; this build reads 1 to {}",
+                      header->format_version, kDataFileFormatVersion));
     }
     proto::Superblock superblock;
     if (header->message_bytes <= message.size() &&

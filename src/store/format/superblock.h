@@ -7,6 +7,9 @@
 
 namespace remora::store {
 
+// Version 1 is read too. A store writes a superblock before any checkpoint or log record, so a
+// release that knows only version 1 refuses it from then on.
+inline constexpr uint32_t kDataFileFormatVersion = 2;
 inline constexpr uint64_t kSuperblockSlotCount = 2;
 
 Address get_superblock_address(const proto::Superblock& superblock);

@@ -11,8 +11,6 @@ namespace {
 const RunList kEmptyPage;
 // A shorter zero range becomes one entry per block, which keeps a chunk's zero page small.
 constexpr uint64_t kMinZeroRunBlocks = 8;
-// Of reading a page and freeing its blocks.
-constexpr uint64_t kPageWork = 8;
 
 // `entries` are those from `first_offset` on.
 void merge_runs(std::span<BlockEntry> entries, uint64_t first_offset, const RunList& list) {
@@ -42,6 +40,23 @@ void apply_delta(std::span<BlockEntry> entries, BlockIndex first_block, const Ma
   }
 }
 
+void apply_delta(VersionRuns& runs, ChunkIndex chunk, const MapDelta& delta) {
+  const ChunkChange* change = delta.find_change(chunk);
+  if (change != nullptr && change->is_dropped) runs.clear();
+  for (VersionRun& run : runs) {
+    const auto move = delta.moves.find({run.begin, run.entry.address});
+    if (move != delta.moves.end()) run.entry.address = move->second;
+  }
+  append_delta_zeros(runs, chunk, delta);
+  for (const auto& [key, entry] : find_retained(delta.retained_blocks, chunk)) {
+    runs.push_back({key.first, key.first + 1, entry});
+  }
+  for (auto block = delta.blocks.lower_bound(get_first_block(chunk));
+       block != delta.blocks.end() && get_chunk(block->first) == chunk; ++block) {
+    runs.push_back({block->first, block->first + 1, block->second});
+  }
+}
+
 uint32_t get_delta_page_mask(const MapDelta& delta, ChunkIndex chunk) {
   const ChunkChange* change = delta.find_change(chunk);
   uint32_t mask = change == nullptr ? 0 : get_overlapped_pages(change->zero_runs);
@@ -65,8 +80,10 @@ uint64_t consume_prefix(Map& map, uint64_t max_count, Function consume) {
 
 }  // namespace
 
-BlockMap::BlockMap(ReplicaKey replica_key, PageCache& cache, std::pmr::memory_resource& memory)
+BlockMap::BlockMap(ReplicaKey replica_key, const SnapshotSet& snapshots, PageCache& cache,
+                   std::pmr::memory_resource& memory)
     : replica_key_(replica_key),
+      snapshots_(snapshots),
       cache_(cache),
       active_(std::make_unique<MapDelta>(memory)),
       frozen_(std::make_unique<MapDelta>(memory)) {}
@@ -86,8 +103,41 @@ void BlockMap::load_group(GroupIndex index, const ChunkGroup& group) {
 
 void BlockMap::put_block(BlockIndex block, const BlockEntry& entry) {
   raise_max_version(get_chunk(block), entry.version);
-  merge_entry(active_->blocks[block], entry);
+  BlockEntry& current = active_->blocks[block];
+  if (!snapshots_.empty()) retain_block(block, current, entry);
+  merge_entry(current, entry);
   if (entry.has_data()) data_chunks_.add(get_chunk(block));
+}
+
+void BlockMap::retain_block(BlockIndex block, const BlockEntry& first, const BlockEntry& second) {
+  const auto& [lower, higher] = std::ranges::minmax(first, second, {}, &BlockEntry::version);
+  if (lower.version != Sequence() && snapshots_.retains_version(lower.version, higher.version)) {
+    active_->retained_blocks[{block, lower.version}] = lower;
+  }
+}
+
+void BlockMap::retain_zeros(BlockIndex first_block, BlockIndex end_block, Sequence first,
+                            Sequence second) {
+  const auto [lower, higher] = std::minmax(first, second);
+  if (first_block >= end_block || lower == Sequence() || !snapshots_.retains_version(lower, higher))
+    return;
+  BlockIndex& retained_end = active_->retained_zeros[{first_block, lower}];
+  retained_end = std::max(retained_end, end_block);
+  raise_max_version(get_chunk(first_block), higher).history_mask |= kZeroPageBit;
+}
+
+void BlockMap::retain_displaced_zeros(BlockIndex first_block, BlockIndex end_block,
+                                      Sequence version) {
+  const ChunkIndex chunk = get_chunk(first_block);
+  if (end_block - first_block == kBlocksPerChunk) {
+    retain_zeros(first_block, end_block, get_summary(chunk).zero_version, version);
+    return;
+  }
+  const BlockIndex origin = get_first_block(chunk);
+  for (const RunList::Run& run : active_->chunks.at(chunk).zero_runs.get_runs()) {
+    retain_zeros(std::max(first_block, origin + run.begin), std::min(end_block, origin + run.end),
+                 run.entry.version, version);
+  }
 }
 
 void BlockMap::move_block(BlockIndex block, Address from, Address to) {
@@ -114,11 +164,13 @@ uint64_t BlockMap::zero_in_chunk(BlockIndex first_block, BlockIndex end_block, S
   ChunkChange& change = active_->chunks.try_emplace(active_->chunks.end(), chunk)->second;
   const uint16_t begin = get_chunk_offset(first_block);
   const uint32_t page_mask = summary.page_mask & get_overlapped_pages(begin, begin + block_count);
+  if (!snapshots_.empty()) retain_displaced_zeros(first_block, end_block, version);
   if (block_count < kBlocksPerChunk) {
     change.zero_runs.merge_run(begin, begin + block_count, {.version = version});
   } else {
     change.zero_version = summary.zero_version = std::max(summary.zero_version, version);
     if (summary.zero_version == summary.max_version) {
+      if (!snapshots_.empty()) summary.history_mask |= summary.page_mask;
       summary.page_mask = 0;
       data_chunks_.remove(chunk);
     }
@@ -131,13 +183,18 @@ uint64_t BlockMap::drop_chunk(ChunkIndex chunk) {
   const uint64_t block_count = active_->blocks.size();
   active_->blocks.erase(active_->blocks.lower_bound(get_first_block(chunk)),
                         active_->blocks.lower_bound(get_first_block(chunk + 1)));
+  const auto retained_blocks = find_retained(active_->retained_blocks, chunk);
+  active_->retained_blocks.erase(retained_blocks.begin(), retained_blocks.end());
+  const auto retained_zeros = find_retained(active_->retained_zeros, chunk);
+  active_->retained_zeros.erase(retained_zeros.begin(), retained_zeros.end());
   active_->chunks[chunk] = {.is_dropped = true};
   data_chunks_.remove(chunk);
   ChunkGroup& group = groups_.at(get_group(chunk));
   const ChunkSummary summary = group.get_summary(get_group_offset(chunk));
   group.erase_summary(get_group_offset(chunk));
   if (group.empty()) groups_.erase(get_group(chunk));
-  return 1 + (kPageWork * std::popcount(summary.page_mask)) + block_count - active_->blocks.size();
+  const uint64_t page_count = std::popcount<uint64_t>(summary.page_mask | summary.history_mask);
+  return 1 + (kPageWork * page_count) + block_count - active_->blocks.size();
 }
 
 ChunkIndex BlockMap::find_written_chunk(ChunkIndex from) const {
@@ -190,10 +247,33 @@ Page BlockMap::get_page_entries(PageIndex index) const {
   return entries;
 }
 
+uint32_t BlockMap::get_version_page_mask(ChunkIndex chunk) const {
+  const ChunkSummary& summary = get_summary(chunk);
+  uint32_t mask = summary.page_mask | summary.history_mask;
+  for (const MapDelta* delta : {frozen_.get(), active_.get()}) {
+    const ChunkChange* change = delta->find_change(chunk);
+    if (change != nullptr && !change->zero_runs.empty()) mask |= kZeroPageBit;
+    mask |= get_delta_page_mask(*delta, chunk);
+  }
+  return mask;
+}
+
+void BlockMap::apply_unmerged_changes(ChunkIndex chunk, VersionRuns& runs) const {
+  if (!is_frozen_delta_merged_) apply_delta(runs, chunk, *frozen_);
+  apply_delta(runs, chunk, *active_);
+  append_zero_extent(runs, chunk, get_summary(chunk).zero_version);
+}
+
 const MapDelta& BlockMap::freeze_delta() {
   REMORA_CHECK(frozen_->blocks.empty() && frozen_->moves.empty() && frozen_->chunks.empty());
   std::swap(active_, frozen_);
+  is_frozen_delta_merged_ = false;
   return *frozen_;
+}
+
+void BlockMap::mark_frozen_delta_merged() {
+  is_frozen_delta_merged_ = true;
+  ++merge_count_;
 }
 
 uint64_t BlockMap::retire_frozen_delta(uint64_t max_count) {
@@ -217,6 +297,9 @@ uint64_t BlockMap::retire_frozen_delta(uint64_t max_count) {
                                 page.set_entry(offset, entry);
                             });
                           });
+  const auto ignore_element = [](const auto&, const auto&) {};  // History is not cached.
+  count += consume_prefix(frozen_->retained_blocks, max_count - count, ignore_element);
+  count += consume_prefix(frozen_->retained_zeros, max_count - count, ignore_element);
   cache_.evict_pages();
   return count;
 }

@@ -5,6 +5,7 @@
 
 #include "base/chunk_bitmap.h"
 #include "store/format/chunk_group.h"
+#include "store/format/version_runs.h"
 #include "store/map/page_cache.h"
 
 namespace remora::store {
@@ -12,11 +13,13 @@ namespace remora::store {
 // One replica's block map. A lookup merges, from oldest to newest: the pages of the last
 // checkpoint, the frozen delta of the running checkpoint, and the active delta. Mutations touch
 // only the active delta and the chunk summaries, so they never wait for the database.
+// Its lookups return current versions. VersionQuery finds the retained ones.
 //
 // *Work* is what a change costs a checkpoint, in units of one written block.
 class BlockMap {
  public:
-  BlockMap(ReplicaKey replica_key, PageCache& cache, std::pmr::memory_resource& memory);
+  BlockMap(ReplicaKey replica_key, const SnapshotSet& snapshots, PageCache& cache,
+           std::pmr::memory_resource& memory);
 
   void load_group(GroupIndex index, const ChunkGroup& group);
 
@@ -54,8 +57,17 @@ class BlockMap {
   BlockEntry get_entry(BlockIndex block) const;
   Page get_page_entries(PageIndex index) const;
 
+  // Returns the pages of `chunk`, with its zero page, that may have a current or retained version.
+  uint32_t get_version_page_mask(ChunkIndex chunk) const;
+  // `runs` has the versions in the database's rows of `chunk`. Applies what those rows may lack, if
+  // get_merge_count() has not changed since before they were read. The result is not resolved.
+  void apply_unmerged_changes(ChunkIndex chunk, VersionRuns& runs) const;
+  uint64_t get_merge_count() const { return merge_count_; }
+
   // The result stays unchanged until retire_frozen_delta().
   const MapDelta& freeze_delta();
+  // The database now has the frozen delta. Precedes the freeing of segments.
+  void mark_frozen_delta_merged();
   // Moves up to `max_count` changes of the frozen delta, which the database now has, to the cached
   // pages. Returns their number.
   uint64_t retire_frozen_delta(uint64_t max_count);
@@ -64,6 +76,11 @@ class BlockMap {
 
  private:
   ChunkSummary& raise_max_version(ChunkIndex chunk, Sequence version);
+  // These two add the lower of two versions to the active delta, if a snapshot contains it.
+  void retain_block(BlockIndex block, const BlockEntry& first, const BlockEntry& second);
+  void retain_zeros(BlockIndex first_block, BlockIndex end_block, Sequence first, Sequence second);
+  // Retains what a new zero range displaces from the active delta or the summary, or they from it.
+  void retain_displaced_zeros(BlockIndex first_block, BlockIndex end_block, Sequence version);
   uint64_t zero_in_chunk(BlockIndex first_block, BlockIndex end_block, Sequence version);
   // Returns those of the database's pages that a lookup of `block` needs.
   absl::InlinedVector<PageId, 2> find_pages(BlockIndex block) const;
@@ -73,6 +90,7 @@ class BlockMap {
   void retire_change(ChunkIndex chunk, PageIndex index, absl::FunctionRef<void(RunList&)> apply);
 
   ReplicaKey replica_key_;
+  const SnapshotSet& snapshots_;
   PageCache& cache_;
   std::unique_ptr<MapDelta> active_;
   std::unique_ptr<MapDelta> frozen_;
@@ -80,6 +98,8 @@ class BlockMap {
   absl::btree_map<GroupIndex, ChunkGroup> groups_;  // None is empty.
   ChunkBitmap data_chunks_;
   uint64_t drop_count_ = 0;
+  uint64_t merge_count_ = 0;
+  bool is_frozen_delta_merged_ = true;
   uint64_t merged_block_count_ = 0;
 };
 

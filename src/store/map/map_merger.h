@@ -1,6 +1,7 @@
 #pragma once
 
-#include "store/format/segment_summary.h"
+#include "store/format/page_storage.h"
+#include "store/map/history_merger.h"
 #include "store/map/page_lru.h"
 
 namespace remora::store {
@@ -15,13 +16,19 @@ struct MergeResult {
 //
 // It reads each page in which a block is written or zeroed, because the segment of the old version
 // loses a live block. A move needs no page: the summary of the cleaned segment tells whether the
-// block is still live. It writes only the changed entries.
+// block is still live. It writes only the changed entries. Versions that are not current go to a
+// HistoryMerger, unless the chunk can have no history.
 class MapMerger {
  public:
-  using Deltas = std::span<const std::pair<ReplicaKey, const MapDelta*>>;
+  struct ReplicaDelta {
+    ReplicaKey key = 0;
+    const MapDelta* delta = nullptr;
+    ReplicaHistory* history = nullptr;
+  };
+  using Deltas = std::span<const ReplicaDelta>;
 
-  MapMerger(const Geometry& geometry, uint64_t cache_bytes)
-      : geometry_(geometry), cache_(cache_bytes) {}
+  MapMerger(const Geometry& geometry, PageStorage& storage, uint64_t cache_bytes)
+      : geometry_(geometry), storage_(storage), cache_(cache_bytes) {}
 
   ResidentRows& get_resident_rows() { return rows_; }
   // `deltas` ascend by key.
@@ -32,6 +39,7 @@ class MapMerger {
   class Merge;
 
   Geometry geometry_;
+  PageStorage& storage_;
   ResidentRows rows_;
   PageLru cache_;  // Write-through, so that a working set that fits needs no reads.
 };

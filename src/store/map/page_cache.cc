@@ -1,7 +1,5 @@
 #include "store/map/page_cache.h"
 
-#include "store/format/map_rows.h"
-
 namespace remora::store {
 
 bool PageCache::load_pages_from_memory(std::span<const PageId> ids) {
@@ -11,8 +9,8 @@ bool PageCache::load_pages_from_memory(std::span<const PageId> ids) {
   if (ids.size() > kMaxPageCount || ++skipped_attempt_count_ < miss_score_) return false;
   skipped_attempt_count_ = 0;
   MapDatabase::ReadJob job = [this, ids](MapReader& reader) {
-    return read_pages(reader, geometry_, ids,
-                      [&](size_t index, RunList page) { put_page(ids[index], std::move(page)); });
+    return storage_.read_pages(
+        reader, ids, [&](size_t index, RunList page) { put_page(ids[index], std::move(page)); });
   };
   device_.defer([this] { evict_pages(); });
   const bool is_loaded = device_.read_map_from_memory(job);
@@ -23,9 +21,9 @@ bool PageCache::load_pages_from_memory(std::span<const PageId> ids) {
 void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done) {
   auto loaded = std::make_shared<std::vector<std::pair<PageId, RunList>>>();
   device_.read_map(
-      [geometry = geometry_, ids = std::move(ids), loaded](MapReader& reader) {
+      [&storage = storage_, ids = std::move(ids), loaded](MapReader& reader) {
         loaded->reserve(ids.size());
-        return read_pages(reader, geometry, ids, [&](size_t index, RunList page) {
+        return storage.read_pages(reader, ids, [&](size_t index, RunList page) {
           loaded->emplace_back(ids[index], std::move(page));
         });
       },

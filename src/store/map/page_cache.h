@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/device/device.h"
+#include "store/format/page_storage.h"
 #include "store/map/page_lru.h"
 
 namespace remora::store {
@@ -9,8 +10,8 @@ namespace remora::store {
 // caller can use all the pages that it has just loaded.
 class PageCache : public PageLru {
  public:
-  PageCache(Device& device, const Geometry& geometry, uint64_t capacity_bytes)
-      : PageLru(capacity_bytes), device_(device), geometry_(geometry) {}
+  PageCache(Device& device, const PageStorage& storage, uint64_t capacity_bytes)
+      : PageLru(capacity_bytes), device_(device), storage_(storage) {}
 
   // Loads a few pages that the database holds in memory, which costs less than waking its thread.
   // Returns false if load_pages() is needed.
@@ -22,7 +23,7 @@ class PageCache : public PageLru {
 
  private:
   Device& device_;
-  Geometry geometry_;
+  const PageStorage& storage_;
   uint64_t generation_ = 0;
   // Rises while under a third of the loads from memory succeed. One in this many is attempted.
   int miss_score_ = 0;

@@ -91,13 +91,28 @@ BlockListing make_listing(const BlockMap& map, const ListingPlan& plan) {
   return listing;
 }
 
+BlockListing make_listing(FoundVersions found) {
+  // A listing joins blocks wherever they are stored.
+  for (VersionRun& run : found.runs)
+    run.entry = {run.entry.version, Address(run.entry.has_data() ? 1 : 0)};
+  BlockListing listing{.end_block = found.end_block};
+  for (const auto& [begin, end, entry] : coalesce_runs(std::move(found.runs))) {
+    listing.runs.push_back({begin, end - begin, entry.version, !entry.has_data()});
+  }
+  return listing;
+}
+
+void check_arguments(const ReplicaState& state, const BlockSet& blocks, Sequence min_version) {
+  REMORA_CHECK(!blocks.empty());
+  REMORA_CHECK_LE(blocks.get_end(), get_first_block(ChunkIndex(state.get_info().chunk_count)));
+  REMORA_CHECK(min_version != Sequence());
+}
+
 }  // namespace
 
 void BlockLister::list_blocks(ReplicaState& state, const BlockSet& blocks, Sequence min_version,
                               ListCallback done) {
-  REMORA_CHECK(!blocks.empty());
-  REMORA_CHECK_LE(blocks.get_end(), get_first_block(ChunkIndex(state.get_info().chunk_count)));
-  REMORA_CHECK(min_version != Sequence());
+  check_arguments(state, blocks, min_version);
   auto plan = std::make_unique<ListingPlan>(
       ListingPlan{.end_block = blocks.get_end(), .min_version = min_version});
   select_ranges(state.get_map(), blocks, *plan);
@@ -115,6 +130,51 @@ void BlockLister::list_blocks(ReplicaState& state, const BlockSet& blocks, Seque
             [this, key, error, listing = std::move(listing), done = std::move(done)]() mutable {
               done(replicas_.check_replica(key, error), std::move(listing));
             });
+      });
+}
+
+void BlockLister::list_snapshot_blocks(ReplicaState& state, Sequence snapshot,
+                                       const BlockSet& blocks, Sequence min_version,
+                                       ListCallback done) {
+  check_arguments(state, blocks, min_version);
+  list_history(state, {blocks, min_version, snapshot}, std::move(done));
+}
+
+void BlockLister::list_versions(ReplicaState& state, const BlockSet& blocks, Sequence min_version,
+                                ListCallback done) {
+  check_arguments(state, blocks, min_version);
+  VersionFilter filter{.blocks = blocks, .min_version = min_version};
+  const auto needs_history = [min_version](const ReplicaState& replica) {
+    return replica.get_snapshots().get_last_snapshot() >= min_version;
+  };
+  if (needs_history(state)) return list_history(state, std::move(filter), std::move(done));
+  list_blocks(state, blocks, min_version,
+              [this, needs_history, key = state.get_key(),
+               drop_count = state.get_map().get_drop_count(), filter = std::move(filter),
+               done = std::move(done)](IoError error, BlockListing listing) mutable {
+                ReplicaState* const replica = replicas_.find_replica(key);
+                // A snapshot and an overwrite may have committed during the load.
+                if (error != IoError::kNone || !needs_history(*replica))
+                  return done(error, std::move(listing));
+                if (replica->get_map().get_drop_count() != drop_count)
+                  return done(IoError::kOutdated, {});
+                list_history(*replica, std::move(filter), std::move(done));
+              });
+}
+
+void BlockLister::list_history(ReplicaState& state, VersionFilter filter, ListCallback done) {
+  filter.accepts_prefix = true;
+  const std::optional<Sequence> snapshot = filter.snapshot;
+  versions_.load_versions(
+      state.get_key(), std::move(filter),
+      [snapshot, drop_count = state.get_map().get_drop_count(), done = std::move(done)](
+          IoError error, ReplicaState* loaded, FoundVersions found) mutable {
+        if (error != IoError::kNone) return done(error, {});
+        if (loaded->get_map().get_drop_count() != drop_count ||
+            (snapshot && !loaded->get_snapshots().contains(*snapshot))) {
+          return done(IoError::kOutdated, {});
+        }
+        done(IoError::kNone, make_listing(std::move(found)));
       });
 }
 

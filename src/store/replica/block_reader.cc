@@ -8,9 +8,34 @@ namespace remora::store {
 
 void BlockReader::read_blocks(ReplicaState& state, std::span<const BlockIndex> blocks,
                               Sequence min_version, ReadPriority priority, ReadCallback done) {
+  start_read(state, add_read(state, std::move(done)), blocks, min_version, priority);
+}
+
+void BlockReader::read_snapshot_blocks(ReplicaState& state, Sequence snapshot,
+                                       std::span<const BlockIndex> blocks, Sequence min_version,
+                                       ReadPriority priority, ReadCallback done) {
+  const auto read = add_read(state, std::move(done));
+  read->sequences.assign(blocks.size(), snapshot);
+  read->snapshot = snapshot;
+  start_read(state, read, blocks, min_version, priority);
+}
+
+void BlockReader::read_versions(ReplicaState& state, std::span<const BlockVersion> versions,
+                                ReadPriority priority, ReadCallback done) {
+  const auto read = add_read(state, std::move(done));
+  absl::InlinedVector<BlockIndex, kMaxTransferBlocks> blocks;
+  for (const auto& [block, version] : versions) {
+    blocks.push_back(block);
+    read->sequences.push_back(version);
+  }
+  start_read(state, read, blocks, Sequence(), priority);
+}
+
+void BlockReader::start_read(ReplicaState& state, ReadIterator read,
+                             std::span<const BlockIndex> blocks, Sequence min_version,
+                             ReadPriority priority) {
   REMORA_CHECK_LE(blocks.size(), kMaxTransferBlocks);
   REMORA_CHECK(blocks.empty() || get_chunk(blocks.back()).value() < state.get_info().chunk_count);
-  const auto read = add_read(state, std::move(done));
   read->priority = priority;
   read->blocks.assign(blocks.begin(), blocks.end());
   const uint64_t drop_count = state.get_map().get_drop_count();
@@ -21,24 +46,54 @@ void BlockReader::read_blocks(ReplicaState& state, std::span<const BlockIndex> b
 }
 
 void BlockReader::look_up_entries(ReadIterator read, Sequence min_version, uint64_t drop_count) {
-  replicas_.load_blocks(
-      read->replica_key, read->blocks, [=, this](IoError error, ReplicaState* state) {
-        if (error != IoError::kNone) {
-          fail_read(read, error);
-          return;
+  replicas_.load_blocks(read->replica_key, read->blocks,
+                        [=, this](IoError error, ReplicaState* state) {
+                          if (error != IoError::kNone) {
+                            fail_read(read, error);
+                            return;
+                          }
+                          for (const BlockIndex block : read->blocks)
+                            read->entries.push_back(state->get_map().get_entry(block));
+                          if (read->sequences.empty())
+                            return read_unless_outdated(read, *state, min_version, drop_count);
+                          look_up_history(read, *state, min_version, drop_count);
+                        });
+}
+
+void BlockReader::look_up_history(ReadIterator read, ReplicaState& state, Sequence min_version,
+                                  uint64_t drop_count) {
+  const auto is_in_interval = [&](const BlockEntry& entry, Sequence sequence) {
+    return entry.version <= state.get_snapshots().get_interval_end(sequence);
+  };
+  if (std::ranges::equal(read->entries, read->sequences, is_in_interval)) {
+    return read_unless_outdated(read, state, min_version, drop_count);
+  }
+  versions_.load_versions(
+      read->replica_key, {.blocks = make_block_set(read->blocks), .snapshot = read->snapshot},
+      [=, this](IoError error, ReplicaState* loaded, const FoundVersions& found) {
+        if (error != IoError::kNone) return fail_read(read, error);
+        for (size_t index = 0; index < read->blocks.size(); ++index) {
+          const Sequence interval_end =
+              loaded->get_snapshots().get_interval_end(read->sequences[index]);
+          read->entries[index] = find_entry(found.runs, read->blocks[index], interval_end);
         }
-        // A trim during the load may have dropped the versions that the caller relies on.
-        bool is_outdated = state->get_map().get_drop_count() != drop_count;
-        for (const BlockIndex block : read->blocks) {
-          is_outdated |=
-              read->entries.emplace_back(state->get_map().get_entry(block)).version < min_version;
-        }
-        if (is_outdated) {
-          fail_read(read, IoError::kOutdated);
-        } else {
-          read_entries(read);
-        }
+        read_unless_outdated(read, *loaded, min_version, drop_count);
       });
+}
+
+void BlockReader::read_unless_outdated(ReadIterator read, ReplicaState& state, Sequence min_version,
+                                       uint64_t drop_count) {
+  // A trim during the load may have dropped the versions that the caller relies on.
+  bool is_outdated = state.get_map().get_drop_count() != drop_count;
+  for (const BlockEntry& entry : read->entries) is_outdated |= entry.version < min_version;
+  if (read->snapshot) {
+    is_outdated |= !state.get_snapshots().contains(*read->snapshot);
+  } else {
+    for (size_t index = 0; index < read->sequences.size(); ++index) {
+      is_outdated |= read->entries[index].version < read->sequences[index];
+    }
+  }
+  is_outdated ? fail_read(read, IoError::kOutdated) : read_entries(read);
 }
 
 void BlockReader::read_tail(ReplicaState& state, Epoch epoch, Sequence sequence,
@@ -141,6 +196,9 @@ void BlockReader::verify_entries(ReadIterator read) {
 
 void BlockReader::report_damage(ReadIterator read, uint64_t damaged_mask) {
   replicas_.load_blocks(read->replica_key, read->blocks, [=, this](IoError, ReplicaState* state) {
+    if (state != nullptr && !state->get_snapshots().empty() && !read->blocks.empty()) {
+      return report_damaged_versions(read, damaged_mask);
+    }
     for (size_t index = 0; state != nullptr && index < read->blocks.size(); ++index) {
       if (((damaged_mask >> index) & 1U) != 0) {
         state->mark_damaged(read->blocks[index], read->entries[index]);
@@ -148,6 +206,19 @@ void BlockReader::report_damage(ReadIterator read, uint64_t damaged_mask) {
     }
     fail_read(read, IoError::kDamaged);
   });
+}
+
+void BlockReader::report_damaged_versions(ReadIterator read, uint64_t damaged_mask) {
+  versions_.load_versions(
+      read->replica_key, {.blocks = make_block_set(read->blocks)},
+      [=, this](IoError, ReplicaState* state, const FoundVersions& found) {
+        for (uint64_t mask = damaged_mask; state != nullptr && mask != 0; mask &= mask - 1) {
+          const int index = std::countr_zero(mask);
+          state->mark_damaged(find_block_versions(found.runs, read->blocks[index]),
+                              read->entries[index].address);
+        }
+        fail_read(read, IoError::kDamaged);
+      });
 }
 
 void BlockReader::fail_read(ReadIterator read, IoError error) {

@@ -5,7 +5,7 @@
 #include <list>
 
 #include "store/log/log_writer.h"
-#include "store/replica/replica_table.h"
+#include "store/replica/version_loader.h"
 
 namespace remora::store {
 
@@ -16,17 +16,23 @@ class BlockReader {
   using ReadCallback = Callback<void(IoError, const BlockData&)>;
 
   BlockReader(Device& device, const Geometry& geometry, SegmentTable& segments, LogWriter& log,
-              ReplicaTable& replicas, std::pmr::memory_resource& memory)
+              ReplicaTable& replicas, VersionLoader& versions, std::pmr::memory_resource& memory)
       : device_(device),
         geometry_(geometry),
         segments_(segments),
         log_(log),
         replicas_(replicas),
+        versions_(versions),
         reads_(&memory) {}
 
   // Allocates nothing if the map pages are cached.
   void read_blocks(ReplicaState& state, std::span<const BlockIndex> blocks, Sequence min_version,
                    ReadPriority priority, ReadCallback done);
+  void read_snapshot_blocks(ReplicaState& state, Sequence snapshot,
+                            std::span<const BlockIndex> blocks, Sequence min_version,
+                            ReadPriority priority, ReadCallback done);
+  void read_versions(ReplicaState& state, std::span<const BlockVersion> versions,
+                     ReadPriority priority, ReadCallback done);
   void read_tail(ReplicaState& state, Epoch epoch, Sequence sequence,
                  Callback<void(IoError, const RecordView&)> done);
 
@@ -35,6 +41,10 @@ class BlockReader {
     ReplicaKey replica_key = 0;
     absl::InlinedVector<BlockIndex, kMaxTransferBlocks> blocks;  // Empty for a tail record.
     absl::InlinedVector<BlockEntry, kMaxTransferBlocks> entries;
+    // For each block, a sequence in the interval to read. Empty for current versions.
+    std::vector<Sequence> sequences;
+    // If set, each of `sequences`. Otherwise they are also minimum versions.
+    std::optional<Sequence> snapshot;
     ReadPriority priority = ReadPriority::kGuest;
     Buffer buffer;
     int pending_extent_count = 0;
@@ -43,11 +53,19 @@ class BlockReader {
   using ReadIterator = std::pmr::list<Read>::iterator;
 
   ReadIterator add_read(const ReplicaState& state, ReadCallback done);
+  void start_read(ReplicaState& state, ReadIterator read, std::span<const BlockIndex> blocks,
+                  Sequence min_version, ReadPriority priority);
   void look_up_entries(ReadIterator read, Sequence min_version, uint64_t drop_count);
+  // Replaces the current entries of `read` with those of its intervals.
+  void look_up_history(ReadIterator read, ReplicaState& state, Sequence min_version,
+                       uint64_t drop_count);
+  void read_unless_outdated(ReadIterator read, ReplicaState& state, Sequence min_version,
+                            uint64_t drop_count);
   void read_entries(ReadIterator read);
   void read_extent(ReadIterator read, uint32_t first_index, uint32_t block_count);
   void verify_entries(ReadIterator read);
   void report_damage(ReadIterator read, uint64_t damaged_mask);
+  void report_damaged_versions(ReadIterator read, uint64_t damaged_mask);
   void fail_read(ReadIterator read, IoError error);
   void finish_read(ReadIterator read, IoError error, const BlockData& data);
 
@@ -56,6 +74,7 @@ class BlockReader {
   SegmentTable& segments_;
   LogWriter& log_;
   ReplicaTable& replicas_;
+  VersionLoader& versions_;
   std::pmr::list<Read> reads_;
 };
 

@@ -33,10 +33,20 @@ class LogReplica final : public Replica {
   uint64_t estimate_live_bytes() const override {
     return state_.get_map().estimate_live_blocks() * kBlockBytes;
   }
-  const BlockSet& get_damaged_blocks() const override { return state_.get_damaged_blocks(); }
+  uint64_t estimate_retained_bytes() const override {
+    return state_.get_retained_block_count() * kBlockBytes;
+  }
+  std::vector<BlockVersion> get_damaged_versions() const override {
+    return state_.get_damage().get_versions();
+  }
+  const BlockSet& get_damaged_blocks() const override { return state_.get_damage().get_blocks(); }
+  const SnapshotSet& get_snapshots() const override { return state_.get_snapshots(); }
   const std::string& get_label() const override { return state_.get_label(); }
 
   void set_label(std::string_view label) override { mutations_.set_label(state_, label); }
+  void merge_snapshots(const SnapshotSet& snapshots) override {
+    mutations_.merge_snapshots(state_, snapshots);
+  }
   void grow(uint64_t chunk_count) override {
     chunk_count = std::min(chunk_count, get_chunk_count(kMaxVolumeBytes));
     if (chunk_count > get_info().chunk_count) mutations_.record(state_, GrowEntry{chunk_count});
@@ -86,6 +96,23 @@ class LogReplica final : public Replica {
   void list_blocks(const BlockSet& blocks, Sequence min_version,
                    Callback<void(IoError, BlockListing)> done) override {
     lister_.list_blocks(state_, blocks, min_version, std::move(done));
+  }
+  void read_snapshot_blocks(Sequence snapshot, std::span<const BlockIndex> blocks,
+                            Sequence min_version, ReadPriority priority,
+                            Callback<void(IoError, const BlockData&)> done) override {
+    reader_.read_snapshot_blocks(state_, snapshot, blocks, min_version, priority, std::move(done));
+  }
+  void list_snapshot_blocks(Sequence snapshot, const BlockSet& blocks, Sequence min_version,
+                            Callback<void(IoError, BlockListing)> done) override {
+    lister_.list_snapshot_blocks(state_, snapshot, blocks, min_version, std::move(done));
+  }
+  void list_versions(const BlockSet& blocks, Sequence min_version,
+                     Callback<void(IoError, BlockListing)> done) override {
+    lister_.list_versions(state_, blocks, min_version, std::move(done));
+  }
+  void read_versions(std::span<const BlockVersion> versions, ReadPriority priority,
+                     Callback<void(IoError, const BlockData&)> done) override {
+    reader_.read_versions(state_, versions, priority, std::move(done));
   }
 
  private:

@@ -40,6 +40,13 @@ void MutationLog::set_label(ReplicaState& state, std::string_view label) {
   }
 }
 
+void MutationLog::merge_snapshots(ReplicaState& state, const SnapshotSet& snapshots) {
+  SnapshotSet merged = state.get_snapshots();
+  merged.merge_set(snapshots);
+  if (merged == state.get_snapshots()) return;
+  for (const SnapshotSetEntry& entry : SnapshotState::split_set(merged)) record(state, entry);
+}
+
 IoError MutationLog::append(ReplicaState& state, const RecordView& view, Replica::Completion done) {
   if (device_.is_failed()) return IoError::kDeviceFailed;
   device_.get_background_queue().record_guest_request();
@@ -155,13 +162,18 @@ void MutationLog::write_damaged_block(ReplicaState& state, BlockIndex block, Seq
   extent_writer_.write_blocks(
       key, zeros,
       [=, this, done = std::move(done)](const ExtentWriter::Addresses& addresses) mutable {
-        const auto run = std::make_shared<BlockRun>(BlockRun{block, 1, version});
-        replicas_.load_blocks(
-            key, std::span(&run->first_block, 1),
-            [=, this, done = std::move(done)](IoError error, ReplicaState* loaded) mutable {
-              if (loaded != nullptr && loaded->get_map().get_entry(block).version < version) {
-                record_runs(*loaded, std::span(run.get(), 1), std::array{~checksum}, addresses);
-                loaded->mark_damaged(block, loaded->get_map().get_entry(block));
+        versions_.load_versions(
+            key, {.blocks = {block, block + 1}},
+            [=, this, done = std::move(done)](IoError error, ReplicaState* loaded,
+                                              FoundVersions found) mutable {
+              if (loaded != nullptr &&
+                  find_entry(found.runs, block, loaded->get_snapshots().get_interval_end(version))
+                          .version < version) {
+                record_runs(*loaded, std::array{BlockRun{block, 1, version}}, std::array{~checksum},
+                            addresses);
+                found.runs.push_back({block, block + 1, {version, addresses.front()}});
+                loaded->mark_damaged(resolve_runs(found.runs, loaded->get_snapshots()),
+                                     addresses.front());
               }
               extent_writer_.release_blocks(addresses);
               done(error);

@@ -2,7 +2,7 @@
 
 #include "store/log/extent_writer.h"
 #include "store/log/log_writer.h"
-#include "store/replica/replica_table.h"
+#include "store/replica/version_loader.h"
 
 namespace remora::store {
 
@@ -11,18 +11,20 @@ namespace remora::store {
 class MutationLog {
  public:
   MutationLog(Device& device, SegmentTable& segments, CheckpointTrigger& trigger, LogWriter& log,
-              ExtentWriter& extent_writer, ReplicaTable& replicas)
+              ExtentWriter& extent_writer, ReplicaTable& replicas, VersionLoader& versions)
       : device_(device),
         segments_(segments),
         trigger_(trigger),
         log_(log),
         extent_writer_(extent_writer),
-        replicas_(replicas) {}
+        replicas_(replicas),
+        versions_(versions) {}
 
   void record(ReplicaState& state, const LogEntry& entry, std::span<const uint32_t> checksums = {},
               Bytes data = {});
   void commit(ReplicaState& state, const CommitEntry& entry);
   void set_label(ReplicaState& state, std::string_view label);
+  void merge_snapshots(ReplicaState& state, const SnapshotSet& snapshots);
   // Does not verify the tail's copy of a repeated record; see AppendVerifier.
   IoError append(ReplicaState& state, const RecordView& view, Replica::Completion done);
   // Runs `done` after the replica's earlier appends have completed, when its mutations are durable.
@@ -65,6 +67,7 @@ class MutationLog {
   LogWriter& log_;
   ExtentWriter& extent_writer_;
   ReplicaTable& replicas_;
+  VersionLoader& versions_;
   absl::btree_map<ReplicaKey, Completions> throttled_completions_;
 };
 

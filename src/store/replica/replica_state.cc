@@ -22,7 +22,7 @@ ReplicaState::ReplicaState(Context& context, ReplicaKey key, const ReplicaInfo& 
       coverage_(info.chunk_count),
       checkpoint_count_(context.checkpoint_count),
       tail_(&context.memory),
-      map_(key, context.cache, context.memory) {}
+      map_(key, snapshots_.get_set(), context.cache, context.memory) {}
 
 bool ReplicaState::is_valid(const ReplicaInfo& info) {
   return info.chunk_count > 0 && info.chunk_count <= get_chunk_count(kMaxVolumeBytes);
@@ -31,25 +31,27 @@ bool ReplicaState::is_valid(const ReplicaInfo& info) {
 bool ReplicaState::is_valid(const LogRecord& record) const {
   const size_t checksum_count = record.checksums.size();
   return !is_deleted_ &&
-         std::visit(Overloaded{[&](const AppendEntry& entry) {
-                                 return is_valid_append(entry.header, checksum_count);
-                               },
-                               [&](const FillRunEntry& entry) {
-                                 return is_valid_fill_run(entry, checksum_count);
-                               },
-                               [&](const FillCoverageEntry& entry) {
-                                 return entry.end_chunk.value() <= info_.chunk_count;
-                               },
-                               [&](const GrowEntry& entry) {
-                                 return entry.chunk_count > info_.chunk_count &&
-                                        is_valid(ReplicaInfo{.chunk_count = entry.chunk_count});
-                               },
-                               [&](const LabelEntry& entry) {
-                                 return entry.offset_bytes == 0 ||
-                                        entry.offset_bytes == label_parts_.size();
-                               },
-                               [](const auto&) { return true; }},
-                    record.entry);
+         std::visit(
+             Overloaded{[&](const AppendEntry& entry) {
+                          return is_valid_append(entry.header, checksum_count);
+                        },
+                        [&](const FillRunEntry& entry) {
+                          return is_valid_fill_run(entry, checksum_count);
+                        },
+                        [&](const FillCoverageEntry& entry) {
+                          return entry.end_chunk.value() <= info_.chunk_count;
+                        },
+                        [&](const GrowEntry& entry) {
+                          return entry.chunk_count > info_.chunk_count &&
+                                 is_valid(ReplicaInfo{.chunk_count = entry.chunk_count});
+                        },
+                        [&](const LabelEntry& entry) {
+                          return entry.offset_bytes == 0 ||
+                                 entry.offset_bytes == label_parts_.size();
+                        },
+                        [&](const SnapshotSetEntry& entry) { return snapshots_.is_valid(entry); },
+                        [](const auto&) { return true; }},
+             record.entry);
 }
 
 bool ReplicaState::is_valid_range(BlockIndex first_block, uint64_t block_count,
@@ -60,7 +62,8 @@ bool ReplicaState::is_valid_range(BlockIndex first_block, uint64_t block_count,
 }
 
 bool ReplicaState::is_valid_append(const RecordHeader& header, size_t checksum_count) const {
-  if (checksum_count != header.get_data_block_count() || header.sequence == Sequence())
+  if (checksum_count != header.get_data_block_count() ||
+      header.sequence <= header.get_snapshot_stamp())
     return false;
   switch (header.kind) {
     case RecordKind::kData:
@@ -68,6 +71,7 @@ bool ReplicaState::is_valid_append(const RecordHeader& header, size_t checksum_c
     case RecordKind::kZero:
       return is_valid_range(header.first_block, header.block_count, kMaxZeroBlocks);
     case RecordKind::kRelease:
+    case RecordKind::kSnapshot:
       return true;
   }
   return false;
@@ -113,7 +117,8 @@ void ReplicaState::apply(const LogRecord& record) {
                           {entry.begin_sequence, entry.end_sequence});
           },
           [](const FillSyncedEntry&) {}, [&](const GrowEntry& entry) { grow(entry.chunk_count); },
-          [&](const LabelEntry& entry) { add_label_part(entry); }},
+          [&](const LabelEntry& entry) { add_label_part(entry); },
+          [&](const SnapshotSetEntry& entry) { add_snapshot_set_part(entry); }},
       record.entry);
 }
 
@@ -158,7 +163,8 @@ void ReplicaState::commit(Epoch epoch, Sequence through) {
   auto position = tail_.lower_bound({epoch, Sequence()});
   while (position != tail_.end() && position->first <= std::pair(epoch, through)) {
     const auto& [header, address, checksums, verified_epoch] = position->second;
-    if (header.kind != RecordKind::kRelease) {
+    snapshots_.apply_committed_record(header);
+    if (header.is_write()) {
       write_run(header.first_block, header.block_count, header.sequence, address, checksums);
     }
     coverage_.add_to_all_chunks(header.sequence);
@@ -168,7 +174,7 @@ void ReplicaState::commit(Epoch epoch, Sequence through) {
 
 void ReplicaState::write_run(BlockIndex first_block, uint64_t block_count, Sequence version,
                              Address address, std::span<const uint32_t> checksums) {
-  clear_damage(first_block, first_block + block_count, version);
+  damage_.apply_write(first_block, first_block + block_count, version, get_snapshots());
   sweep_.keep_version(version);
   if (address == Address()) {
     const uint64_t work = map_.zero_blocks(first_block, first_block + block_count, version);
@@ -196,17 +202,31 @@ uint64_t ReplicaState::sweep_chunks() {
   uint64_t work = 0;
   if (sweep_.is_pending()) {
     work = sweep_.drop_chunks(map_, [this](ChunkIndex chunk) {
-      clear_damage(get_first_block(chunk), get_first_block(chunk + 1), kMaxSequence);
+      damage_.remove_chunk(chunk);
       context_.trigger.note_reclaimable_space();
     });
+    work *= estimate_versions_per_block();
     context_.trigger.add_work(work);
   }
-  if (sweep_.is_pending()) {
+  update_unswept_keys();
+  return work;
+}
+
+uint64_t ReplicaState::estimate_versions_per_block() const {
+  const uint64_t retained_count = get_retained_block_count();
+  const uint64_t current_count =
+      std::max(map_.estimate_live_blocks(), retained_count + 1) - retained_count;
+  return 1 +
+         std::min<uint64_t>(retained_count / current_count, get_snapshots().get_sequences().size());
+}
+
+// A deleted replica first loses its history, whose sweep knows its work exactly.
+void ReplicaState::update_unswept_keys() {
+  if (sweep_.is_pending() && !(is_deleted_ && snapshots_.is_sweep_pending())) {
     context_.unswept_keys.insert(key_);
   } else {
     context_.unswept_keys.erase(key_);
   }
-  return work;
 }
 
 void ReplicaState::grow(uint64_t chunk_count) {
@@ -222,20 +242,39 @@ void ReplicaState::add_label_part(const LabelEntry& entry) {
   }
 }
 
+void ReplicaState::add_snapshot_set_part(const SnapshotSetEntry& entry) {
+  if (!snapshots_.apply_entry(entry)) return;
+  damage_.apply_deletions(get_snapshots());
+  context_.trigger.note_reclaimable_space();
+}
+
 void ReplicaState::mark_deleted(int64_t revision) {
   context_.deletions.add_marker({info_.id, info_.volume_id, revision});
   is_deleted_ = true;
   coverage_ = Coverage(info_.chunk_count);
   erase_tail_records([](const RecordHeader&) { return true; });
   sweep_.raise_limit(kMaxSequence);
-  context_.unswept_keys.insert(key_);
+  snapshots_.delete_all_snapshots();
+  update_unswept_keys();
   context_.trigger.note_reclaimable_space();
 }
 
 void ReplicaState::mark_damaged(BlockIndex block, const BlockEntry& entry) {
-  if (map_.get_entry(block) != entry || damaged_blocks_.contains(block)) return;
+  if (map_.get_entry(block) == entry) add_damage({block, entry.version}, kEndOfStream);
+}
+
+void ReplicaState::mark_damaged(std::span<const VersionRun> versions, Address address) {
+  Sequence next_version = kEndOfStream;
+  for (const VersionRun& run : std::views::reverse(versions)) {
+    if (run.entry.address == address) add_damage({run.begin, run.entry.version}, next_version);
+    next_version = run.entry.version;
+  }
+}
+
+void ReplicaState::add_damage(const BlockVersion& version, Sequence next_version) {
+  if (damage_.contains(version)) return;
   prepare_mutation();
-  add_damage(block, entry.version);
+  damage_.add_mark(version, next_version);
   context_.trigger.request_checkpoint();  // The log does not record the mark.
 }
 
@@ -257,25 +296,19 @@ size_t ReplicaState::freeze_if_due() {
       {.key = key_,
        .delta = &map_.freeze_delta(),
        .is_purged = is_deleted_ && map_.find_written_chunk(ChunkIndex()) == kNoChunk,
+       .history = snapshots_.freeze_history(),
        .state = std::make_unique<proto::ReplicaCheckpoint>(encode())});
   return context_.frozen_replicas.back().state->ByteSizeLong();
 }
 
-void ReplicaState::add_damage(BlockIndex block, Sequence version) {
-  damaged_versions_[block] = version;
-  damaged_blocks_.add(block, block + 1);
-}
-
-void ReplicaState::clear_damage(BlockIndex first_block, BlockIndex end_block, Sequence version) {
-  auto damage = damaged_versions_.lower_bound(first_block);
-  while (damage != damaged_versions_.end() && damage->first < end_block) {
-    if (damage->second > version) {
-      ++damage;
-      continue;
-    }
-    damaged_blocks_.remove(damage->first, damage->first + 1);
-    damage = damaged_versions_.erase(damage);
-  }
+void ReplicaState::confirm_checkpoint(const FrozenReplica& frozen) {
+  map_.mark_frozen_delta_merged();
+  context_.retained_block_count += frozen.history.retained_block_count - get_retained_block_count();
+  snapshots_.apply_merged_history(frozen.history);
+  update_unswept_keys();
+  if (!snapshots_.is_sweep_pending()) return;
+  prepare_mutation();
+  context_.trigger.request_checkpoint();
 }
 
 const TailRecord* ReplicaState::find_tail_record(Epoch epoch, Sequence sequence) const {
@@ -335,18 +368,14 @@ proto::ReplicaCheckpoint ReplicaState::encode() const {
     const auto checksums = std::span(record.checksums).first(record.header.get_data_block_count());
     encoded.mutable_checksums()->Add(checksums.begin(), checksums.end());
   }
-  for (const auto& [block, version] : damaged_versions_) {
-    message.add_damaged_blocks(block.value());
-    message.add_damaged_versions(version.value());
-  }
+  damage_.encode_marks(message);
+  snapshots_.encode_frozen_state(message);
   return message;
 }
 
 bool ReplicaState::decode(const proto::ReplicaCheckpoint& message) {
   absl::StatusOr<Coverage> coverage = Coverage::decode(message.coverage(), info_.chunk_count);
-  if (!coverage.ok() || message.damaged_blocks_size() != message.damaged_versions_size()) {
-    return false;
-  }
+  if (!coverage.ok() || !damage_.decode_marks(message)) return false;
   promised_epoch_ = Epoch(message.promised_epoch());
   commit_point_ = Sequence(message.commit_point());
   coverage_ = *std::move(coverage);
@@ -355,7 +384,10 @@ bool ReplicaState::decode(const proto::ReplicaCheckpoint& message) {
   is_promoted_ = message.is_promoted();
   is_deleted_ = message.is_deleted();
   sweep_.raise_limit(is_deleted_ ? kMaxSequence : Sequence(message.sweep_limit()));
-  if (sweep_.is_pending()) context_.unswept_keys.insert(key_);
+  snapshots_.decode_state(message);
+  is_modified_ = snapshots_.is_sweep_pending();
+  context_.retained_block_count += get_retained_block_count();
+  update_unswept_keys();
   label_ = message.label();
   for (const proto::ReplicaCheckpoint::TailRecord& record : message.tail()) {
     Bytes header_bytes = view_text(record.header());
@@ -367,10 +399,6 @@ bool ReplicaState::decode(const proto::ReplicaCheckpoint& message) {
       return false;
     }
     append(*header, checksums, address);
-  }
-  for (int index = 0; index < message.damaged_blocks_size(); ++index) {
-    add_damage(BlockIndex(message.damaged_blocks(index)),
-               Sequence(message.damaged_versions(index)));
   }
   return true;
 }

@@ -7,6 +7,8 @@
 #include "store/format/log_format.h"
 #include "store/map/block_map.h"
 #include "store/map/chunk_sweep.h"
+#include "store/replica/damage_marks.h"
+#include "store/replica/snapshot_state.h"
 #include "store/space/checkpoint_trigger.h"
 #include "store/space/delta_budget.h"
 #include "store/space/segment_table.h"
@@ -31,7 +33,8 @@ struct FrozenReplica {
   ReplicaKey key = 0;
   const MapDelta* delta = nullptr;
   bool is_purged = false;  // It is deleted and has no chunk left.
-  std::unique_ptr<proto::ReplicaCheckpoint> state;
+  ReplicaHistory history;
+  std::unique_ptr<proto::ReplicaCheckpoint> state;  // Without `history`, which the merge changes.
 };
 
 // The state of one replica as a function of its log records. The running store and recovery apply
@@ -50,6 +53,7 @@ class ReplicaState {
     uint64_t checkpoint_count = 0;  // Of those that have begun.
     std::vector<FrozenReplica> frozen_replicas;
     absl::btree_set<ReplicaKey> unswept_keys;  // Of the replicas that need sweep_chunks().
+    uint64_t retained_block_count = 0;         // Of all replicas.
   };
 
   // How much of this state is in the log. Not stored; MutationLog maintains it.
@@ -70,6 +74,9 @@ class ReplicaState {
 
   // Does nothing unless `entry` is still the block's. Its page must be loaded.
   void mark_damaged(BlockIndex block, const BlockEntry& entry);
+  // Marks the one of `versions` that is stored at `address`, if any. They are all that one block
+  // has now, ascending.
+  void mark_damaged(std::span<const VersionRun> versions, Address address);
   // As in BlockMap.
   void move_block(BlockIndex block, Address from, Address to);
   // Drops a few of the chunks that a trim or the deletion has left. Returns the work. This is not
@@ -80,6 +87,8 @@ class ReplicaState {
   // Adds this replica to the context's frozen ones, once per checkpoint and if it has changed.
   // Returns the size of what it encoded.
   size_t freeze_if_due();
+  // Called as soon as the checkpoint with `frozen` is durable.
+  void confirm_checkpoint(const FrozenReplica& frozen);
   // Initializes a new state. Returns false if `message` is malformed.
   [[nodiscard]] bool decode(const proto::ReplicaCheckpoint& message);
 
@@ -92,7 +101,9 @@ class ReplicaState {
   bool is_promoted() const { return is_promoted_; }
   bool is_deleted() const { return is_deleted_; }
   const std::string& get_label() const { return label_; }
-  const BlockSet& get_damaged_blocks() const { return damaged_blocks_; }
+  const DamageMarks& get_damage() const { return damage_; }
+  const SnapshotSet& get_snapshots() const { return snapshots_.get_set(); }
+  uint64_t get_retained_block_count() const { return snapshots_.get_retained_block_count(); }
   const TailRecord* find_tail_record(Epoch epoch, Sequence sequence) const;
   // Sets TailRecord::verified_epoch, unless the record with `header` has left the tail.
   void set_verified_epoch(const RecordHeader& header, std::optional<Epoch> epoch);
@@ -116,13 +127,15 @@ class ReplicaState {
   void trim(Sequence through);
   void grow(uint64_t chunk_count);
   void add_label_part(const LabelEntry& entry);
+  void add_snapshot_set_part(const SnapshotSetEntry& entry);
+  void add_damage(const BlockVersion& version, Sequence next_version);
+  // Returns the factor by which retained versions multiply the work of dropping an average page.
+  uint64_t estimate_versions_per_block() const;
+  void update_unswept_keys();
   void mark_deleted(int64_t revision);
   // `address` is zero for zeros.
   void write_run(BlockIndex first_block, uint64_t block_count, Sequence version, Address address,
                  std::span<const uint32_t> checksums);
-  // Forgets the damage of versions up to `version`.
-  void clear_damage(BlockIndex first_block, BlockIndex end_block, Sequence version);
-  void add_damage(BlockIndex block, Sequence version);
   Tail::iterator erase_tail_record(Tail::iterator record);
   template <class Predicate>
   void erase_tail_records(Predicate predicate);
@@ -143,9 +156,9 @@ class ReplicaState {
   std::string label_;
   std::string label_parts_;  // Of the next label.
   Tail tail_;
+  SnapshotState snapshots_;
   BlockMap map_;
-  absl::btree_map<BlockIndex, Sequence> damaged_versions_;
-  BlockSet damaged_blocks_;  // The keys of `damaged_versions_`.
+  DamageMarks damage_;
   LogProgress log_progress_;
 };
 

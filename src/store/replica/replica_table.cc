@@ -33,6 +33,12 @@ std::optional<std::vector<FrozenReplica>> ReplicaTable::freeze_replicas() {
   return std::exchange(context_.frozen_replicas, {});
 }
 
+void ReplicaTable::confirm_checkpoint(std::span<const FrozenReplica> replicas) {
+  for (const FrozenReplica& replica : replicas)
+    states_.at(replica.key)->confirm_checkpoint(replica);
+  schedule_sweep();
+}
+
 void ReplicaTable::schedule_sweep() {
   if (context_.unswept_keys.empty() || sweep_timer_.is_running() || device_.is_failed()) return;
   if (sweep_work_ > context_.geometry.max_delta_work / 4) {

@@ -22,6 +22,7 @@ class ReplicaTable {
   States take_states() { return std::move(states_); }
   const States& get_states() const { return states_; }
   DeletionMarkers& get_deletions() const { return context_.deletions; }
+  uint64_t get_retained_block_count() const { return context_.retained_block_count; }
   ReplicaKey get_last_key() const { return last_key_; }
   void raise_last_key(ReplicaKey key) { last_key_ = std::max(last_key_, key); }
 
@@ -29,6 +30,8 @@ class ReplicaTable {
   void begin_checkpoint();
   // Freezes a few. Once all are frozen, returns those that had changed.
   std::optional<std::vector<FrozenReplica>> freeze_replicas();
+  // Called as soon as the checkpoint with `replicas` is durable.
+  void confirm_checkpoint(std::span<const FrozenReplica> replicas);
   // Continues, in the background, to drop the chunks that trims and deletions have left.
   void schedule_sweep();
 

@@ -1,0 +1,31 @@
+#include "store/replica/version_loader.h"
+
+namespace remora::store {
+
+void VersionLoader::load_versions(ReplicaKey key, VersionFilter filter, Completion done) {
+  if (const IoError error = replicas_.check_replica(key); error != IoError::kNone) {
+    return device_.defer([error, done = std::move(done)]() mutable { done(error, nullptr, {}); });
+  }
+  ReplicaState& state = *replicas_.find_replica(key);
+  const auto query = std::make_shared<VersionQuery>(key, state.get_map(), state.get_snapshots(),
+                                                    std::move(filter));
+  device_.read_map([query, &pages = pages_, geometry = geometry_](
+                       MapReader& reader) { return query->read_rows(reader, pages, geometry); },
+                   [this, key, query, done = std::move(done)](IoError error) mutable {
+                     error = replicas_.check_replica(key, error);
+                     if (error != IoError::kNone) return done(error, nullptr, {});
+                     ReplicaState* const state = replicas_.find_replica(key);
+                     std::optional<FoundVersions> found =
+                         query->take_result(state->get_map(), state->get_snapshots());
+                     if (!found) return load_versions(key, query->get_filter(), std::move(done));
+                     done(IoError::kNone, state, *std::move(found));
+                   });
+}
+
+BlockSet make_block_set(std::span<const BlockIndex> blocks) {
+  BlockSet set;
+  for (const BlockIndex block : blocks) set.add(block, block + 1);
+  return set;
+}
+
+}  // namespace remora::store
