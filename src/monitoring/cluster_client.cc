@@ -23,6 +23,7 @@ ClusterClient::ClusterClient(EventLoop& loop, Network& network, KeyValueStore& s
 // Ignores revisions, which fall when etcd is restored.
 void ClusterClient::handle_leader_update(const WatchUpdate& update) {
   if (update.changes.empty() && !update.is_snapshot) return;
+  has_read_etcd_ = true;
   const KeyValue value = update.changes.empty() ? KeyValue() : update.changes.back();
   const auto leader = metadata::decode_value<proto::Leader>(value).value_or(proto::Leader());
   if (std::exchange(leader_address_, leader.address()) != leader.address()) leader_channel_.reset();
@@ -43,6 +44,9 @@ std::string ClusterClient::get_host_address(const std::string& host) const {
 }
 
 absl::StatusOr<rpc::Channel*> ClusterClient::get_leader_channel() {
+  if (!has_read_etcd_) {
+    return absl::UnavailableError("etcd has not answered since this placement instance started");
+  }
   if (!leader_channel_) {
     leader_channel_.emplace(loop_, kPlacementName, [this] {
       return network_.connect(leader_address_.empty() ? own_address_ : leader_address_,

@@ -17,7 +17,8 @@ class ClusterClient {
   // Empty while no instance leads.
   const std::string& get_leader_address() const { return leader_address_; }
   // A change of leader drops the calls that are pending on its channel. While no leader is known,
-  // calls go to the instance at `own_address`, whose errors name the cause.
+  // calls go to the instance at `own_address`, whose errors name the cause. Fails until etcd has
+  // answered, because the instance accepts no connection before it has loaded the revocations.
   absl::StatusOr<rpc::Channel*> get_leader_channel();
   absl::StatusOr<rpc::Channel*> get_host_channel(const std::string& host);
 
@@ -30,6 +31,7 @@ class ClusterClient {
   Network& network_;
   const std::string own_address_;
   std::string leader_address_;
+  bool has_read_etcd_ = false;
   std::optional<rpc::Channel> leader_channel_;
   std::unique_ptr<KeyValueStore::Watch> leader_watch_;
   std::map<std::string, std::string> host_addresses_;  // By the key of the host's record.

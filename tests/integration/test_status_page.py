@@ -140,6 +140,40 @@ def test_names_stay_text_and_an_outage_is_visible(cluster, browser):
     assert not browser.find_element(By.ID, "error").is_displayed()
 
 
+@pytest.mark.cluster(nodes=3)
+def test_instance_that_starts_without_etcd_names_it(cluster, browser):
+    cluster.kill("etcd", "placement")
+    cluster.restart("placement")
+    wait_for_text(browser, "#error", "etcd has not answered")
+    cluster.restart("etcd")
+    wait_for_texts(browser, "#health .badge", ["Healthy"])
+
+
+def test_dead_member_has_no_latency_and_no_share_of_the_totals(cluster, browser):
+    guest = create_filled_guest(cluster)
+    guest.volume.wait_until_converged()
+    browser.get(f"{get_http_url(cluster, 'placement')}/#volume=db")
+    wait_for_text(browser, "#summary", "48 MiB provisioned")
+    host = guest.volume.get_remote_hosts()[0]
+    guest.fill()
+    cluster.kill(host)
+    guest.write()
+    assert wait_until(lambda: get_texts(browser, ".member.down")) == [f"{host} full, unreachable"]
+    wait_for_text(browser, "#summary", "32 MiB provisioned")
+    assert cluster.run("status")["provisioned_bytes"] == 32 * MIB
+
+
+def test_outdated_data_gives_no_advice_to_reboot(cluster, browser):
+    cluster.run("host drain host4 --wait")
+    wait_for_text(browser, "#hosts", "safe to reboot")
+    cluster.kill("placement")
+    wait_for_texts(browser, "#health .badge", ["Unknown"])
+    assert "safe to reboot" not in get_texts(browser, "body")[0]
+    assert "drained" not in get_texts(browser, "#drains")[0]
+    cluster.restart("placement")
+    wait_for_text(browser, "#hosts", "safe to reboot")
+
+
 @pytest.mark.sanitized
 @pytest.mark.cluster(nodes=3)
 def test_bad_requests_are_refused(cluster):

@@ -109,7 +109,17 @@ function renderDrains(drains) {
   drainTable.renderItems(drains, drain => drain.host);
 }
 
+let lastCluster;
+
+// Outdated data must not tell an operator to reboot a host.
+export function withdrawRebootAdvice() {
+  if (!lastCluster) return;
+  renderHosts(lastCluster, {isOutdated: true});
+  renderDrains(lastCluster.drains.filter(drain => !drain.is_complete));
+}
+
 export function renderCluster(cluster) {
+  lastCluster = cluster;
   renderHealth(formatEnum(cluster.health, 'HEALTH_'), describeHealth(cluster));
   renderSummary(cluster);
   renderConditions(cluster.conditions);

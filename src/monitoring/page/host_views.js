@@ -24,7 +24,8 @@ const HOST_STATES = [
   ['draining', 'draining', host => host.is_draining && !host.is_retiring],
 ].map(([name, label, applies]) => ({name, label, applies}));
 const UP_STATE = {name: 'up', label: 'up'};
-const ALL_STATES = [...HOST_STATES, UP_STATE];
+const UNKNOWN_STATE = {name: 'unknown', label: 'state unknown'};
+const ALL_STATES = [...HOST_STATES, UP_STATE, UNKNOWN_STATE];
 
 // A host that is down has no known capacity, and sorts first.
 const getShare = field => host =>
@@ -49,11 +50,11 @@ const hostTable = new PagedTable('host-table', [
 ], 2);
 
 // Returns the hosts by name, each with the `codes` of its conditions and its `states`.
-function classifyHosts(cluster) {
+function classifyHosts(cluster, isOutdated) {
   const hosts = new Map(cluster.hosts.map(host => [host.name, {...host, codes: new Set()}]));
   for (const {host, code} of cluster.conditions) hosts.get(host)?.codes.add(code);
   for (const host of hosts.values()) {
-    const states = HOST_STATES.filter(state => state.applies(host));
+    const states = isOutdated ? [UNKNOWN_STATE] : HOST_STATES.filter(state => state.applies(host));
     host.states = states.length > 0 ? states : [UP_STATE];
   }
   return [...hosts.values()].sort((left, right) => compareValues(left.name, right.name));
@@ -84,8 +85,8 @@ function renderTiles(hosts, selectedHost) {
     !isNamed && createLegend(Object.fromEntries(shownStates.map(({name, label}) => [name, label]))));
 }
 
-export function renderHosts(cluster) {
-  const hosts = classifyHosts(cluster);
+export function renderHosts(cluster, {isOutdated = false} = {}) {
+  const hosts = classifyHosts(cluster, isOutdated);
   const selection = getSelection();
   renderTiles(hosts, selection.host);
   hostTable.renderItems(hosts, host => `${host.name} ${host.domain} ${describeStates(host)}`);

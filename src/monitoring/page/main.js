@@ -1,7 +1,7 @@
 // Polls the placement service and renders the answers. The amount of data for each refresh depends
 // on the number of hosts, but not on that of volumes.
 
-import {renderCluster, renderHealth} from './cluster_view.js';
+import {renderCluster, renderHealth, withdrawRebootAdvice} from './cluster_view.js';
 import {createNote, getLinkTarget, getSelection, renderContent} from './dom.js';
 import {formatDuration} from './format.js';
 import {LatencyChart} from './latency_chart.js';
@@ -48,6 +48,7 @@ function showConnectionError(error) {
   const banner = document.getElementById('error');
   banner.hidden = !error;
   if (!error) return;
+  withdrawRebootAdvice();
   banner.textContent = `The data below is out of date. ${error.message}`;
   renderHealth('unknown', error instanceof ApiError ? 'The placement service reports an error'
                                                     : 'The placement service does not answer');

@@ -42,6 +42,7 @@ void diagnose_members(const proto::VolumeRecord& record, const Inspections& insp
         found != inspections.end()) {
       *entry.mutable_store_load() = found->second.store_load();
     }
+    if (!entry.is_reachable()) continue;  // The owner's figures predate the failure.
     const auto link = std::ranges::find(activity.members(), member.replica_id(),
                                         &proto::MemberStatistics::replica_id);
     if (link == activity.members().end() || !link->write_latency().has_recent_mean_ns()) continue;
