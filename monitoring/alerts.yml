@@ -57,6 +57,20 @@ groups:
         annotations:
           summary: Host {{ $labels.host }} is down, and not in maintenance.
           runbook: docs/monitoring.md#remorahostdown
+      - alert: RemoraRequestsBlocked
+        expr: max by (host) (remora_cluster_host_condition{code="requests_blocked"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A guest's request on {{ $labels.host }} does not complete.
+          runbook: docs/monitoring.md#remorarequestsblocked
+      - alert: RemoraHostWithoutEtcd
+        expr: max by (host) (remora_cluster_host_condition{code="host_without_etcd"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.host }} cannot use etcd.
+          runbook: docs/monitoring.md#remorahostwithoutetcd
       - alert: RemoraMaintenanceNotEnded
         expr: max by (host) (remora_cluster_host_condition{code="host_in_maintenance"})
         for: 4h

@@ -99,6 +99,27 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'remora_cluster_host_condition{code="requests_blocked",host="h"}', values: 1x2}
+      - {series: 'remora_cluster_host_condition{code="host_without_etcd",host="other"}', values: 1x2}
+    alert_rule_test:
+      - {alertname: RemoraHostWithoutEtcd, eval_time: 1m}
+      - alertname: RemoraHostWithoutEtcd
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: other}
+            exp_annotations:
+              summary: "Host other cannot use etcd."
+              runbook: docs/monitoring.md#remorahostwithoutetcd
+      - alertname: RemoraRequestsBlocked
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, host: h}
+            exp_annotations:
+              summary: "A guest's request on h does not complete."
+              runbook: docs/monitoring.md#remorarequestsblocked
+
+  - interval: 1m
+    input_series:
       - {series: 'remora_cluster_host_condition{code="host_in_maintenance",host="h"}', values: 1x240}
       - {series: 'remora_cluster_host_condition{code="drain_stuck",host="other"}', values: 1x240}
     alert_rule_test:

@@ -32,6 +32,7 @@
 #include "os/disk_completion_core.h"
 #include "os/process.h"
 #include "os/supervision.h"
+#include "placement/state/etcd_probe.h"
 
 namespace remora {
 namespace {
@@ -171,12 +172,31 @@ absl::Status probe_devices_for_reload(Daemon& daemon, DeviceProbe& probe) {
   return probe.check_answers();
 }
 
+// The next process can serve no guest before it has written to etcd.
+void postpone_reload(Daemon& daemon) {
+  placement::EtcdProbe probe(daemon.get_reactor(), daemon.get_etcd());
+  bool is_writable = false;
+  bool has_logged = false;
+  daemon.poll_until([&] {
+    if (is_writable || daemon.must_exit()) return true;
+    probe.check_etcd(/*allows_cached=*/false, [&](const absl::Status& status) {
+      is_writable = status.ok();
+      if (is_writable) return daemon.get_reactor().stop();
+      if (std::exchange(has_logged, true)) return;
+      spdlog::error("postponing the reload until etcd accepts writes: {}",
+                    std::string(status.message()));
+    });
+    return false;
+  });
+}
+
 // Returns if the daemon must exit, or after a SIGHUP for which every check has passed.
 void run_until_stop_or_reload(Daemon& daemon, DeviceProbe& probe, const NodeConfig& config,
                               const std::filesystem::path& config_path) {
   SignalReceiver& signals = daemon.get_signals();
   while (true) {
     daemon.run_until([&] { return daemon.must_exit() || signals.is_reload_requested(); });
+    postpone_reload(daemon);
     if (daemon.must_exit()) return;
     absl::Status status = probe_devices_for_reload(daemon, probe);
     if (daemon.must_exit()) return;

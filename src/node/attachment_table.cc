@@ -306,6 +306,9 @@ void AttachmentTable::fill_report(proto::HostReport& report) const {
     if (owner != nullptr && owner->get_epoch() != Epoch()) {
       *report.add_owned_volumes() = owner->make_report();
     }
+    if (entry.meter && entry.meter->poll_blocked_request(entry.device->has_waiting_request())) {
+      report.add_blocked_volume_ids(entry.attachment->get_volume_id().value());
+    }
     if (const std::string& host = entry.attachment->get_unrecorded_destination(); !host.empty()) {
       proto::UnrecordedRelease& release = *report.add_unrecorded_releases();
       release.set_volume_id(entry.attachment->get_volume_id().value());

@@ -59,6 +59,7 @@ proto::HostReport HostReporter::join_reports(std::vector<std::optional<proto::Ho
   proto::HostReport report;
   report.set_uptime_ms((host_.loop.get_time() - start_time_) / 1ms);
   *report.mutable_time() = get_host_time(host_);
+  report.set_etcd_failure(etcd_monitor_.poll_failure());
   std::vector<proto::StoreReport> stores = stores_.make_reports();
   for (proto::StoreReport& store : stores) {
     const auto index = workers_.find_worker(rpc::Route::to_store(StoreId(store.id())));

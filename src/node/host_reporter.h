@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/etcd_monitor.h"
 #include "node/store_set.h"
 #include "node/worker_set.h"
 
@@ -29,6 +30,7 @@ class HostReporter {
   const StoreSet& stores_;
   WorkerSet& workers_;
   std::vector<proto::HostReport> last_parts_;  // By worker.
+  EtcdMonitor etcd_monitor_{host_.loop, host_.key_values};
   Lifetime lifetime_;
 };
 

@@ -26,7 +26,19 @@ void MeteredDevice::write_with_progress(TrackedWrite request, Completion done) {
 
 void MeteredDevice::count_request(Sampler& sampler, uint64_t size_bytes, Completion& done) {
   sampler.counters.byte_count += size_bytes;
-  if (++sampler.counters.request_count == sampler.next_timed_count) time_request(sampler, done);
+  ++pending_counts_[period_index_];
+  const auto slot = pending_requests_.insert({std::move(done), period_index_});
+  if (++sampler.counters.request_count != sampler.next_timed_count) {
+    done = [this, slot](IoError error) { finish_request(slot, error); };
+    return;
+  }
+  const Instant start_time = loop_.get_time();
+  const uint32_t weight = sampler.group_size;
+  choose_next_request(sampler, start_time);
+  done = [this, &counters = sampler.counters, start_time, weight, slot](IoError error) {
+    counters.record_latency(loop_.get_time() - start_time, weight);
+    finish_request(slot, error);
+  };
 }
 
 void MeteredDevice::choose_next_request(Sampler& sampler, Instant now) {
@@ -40,15 +52,18 @@ void MeteredDevice::choose_next_request(Sampler& sampler, Instant now) {
   sampler.next_timed_count = sampler.group_end_count - (random_() % sampler.group_size);
 }
 
-void MeteredDevice::time_request(Sampler& sampler, Completion& done) {
-  const Instant start_time = loop_.get_time();
-  const uint32_t weight = sampler.group_size;
-  choose_next_request(sampler, start_time);
-  const auto slot = timed_completions_.insert(std::move(done));
-  done = [this, &counters = sampler.counters, start_time, weight, slot](IoError error) {
-    counters.record_latency(loop_.get_time() - start_time, weight);
-    timed_completions_.remove(slot)(error);
-  };
+void MeteredDevice::finish_request(SlotPool<PendingRequest>::Slot slot, IoError error) {
+  PendingRequest request = pending_requests_.remove(slot);
+  --pending_counts_[request.period_index];
+  request.done(error);
+}
+
+bool MeteredDevice::poll_blocked_request(bool is_throttled) {
+  const Instant now = loop_.get_time();
+  const bool has_earlier_request = pending_counts_[period_index_ ^ 1] > 0;
+  if (!has_earlier_request) period_index_ ^= 1;
+  if (!has_earlier_request || is_throttled) period_start_time_ = now;
+  return now - period_start_time_ >= kBlockedDuration;
 }
 
 }  // namespace remora

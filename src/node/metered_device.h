@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <random>
 
 #include "base/slot_pool.h"
@@ -18,10 +19,14 @@ class MeteredDevice final : public BlockDevice {
  public:
   static constexpr Duration kSampleInterval = 250us;
   static constexpr uint32_t kMaxGroupSize = 64;
+  static constexpr Duration kBlockedDuration = 10s;
 
   MeteredDevice(EventLoop& loop, BlockDevice& device) : loop_(loop), device_(device) {}
 
   const GuestCounters& get_counters() const { return counters_; }
+  // Returns true if a request has been pending since a call at least kBlockedDuration ago. The
+  // duration restarts at each call with `is_throttled`, since an I/O limit delays on purpose.
+  bool poll_blocked_request(bool is_throttled);
 
   uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
   void read(uint64_t offset_bytes, Buffer destination, Completion done) override;
@@ -51,10 +56,14 @@ class MeteredDevice final : public BlockDevice {
     Instant last_timed_time{};
   };
 
+  struct PendingRequest {
+    Completion done;
+    uint8_t period_index = 0;
+  };
+
   void count_request(Sampler& sampler, uint64_t size_bytes, Completion& done);
   void choose_next_request(Sampler& sampler, Instant now);
-  // Replaces `done` by a completion that records the latency first.
-  void time_request(Sampler& sampler, Completion& done);
+  void finish_request(SlotPool<PendingRequest>::Slot slot, IoError error);
 
   EventLoop& loop_;
   BlockDevice& device_;
@@ -63,7 +72,11 @@ class MeteredDevice final : public BlockDevice {
   Sampler writes_{counters_.write};
   Sampler discards_{counters_.discard};
   std::minstd_rand random_;  // Its sequence need only be independent of the guest's.
-  SlotPool<Completion> timed_completions_;
+  SlotPool<PendingRequest> pending_requests_;
+  // Requests belong to alternating periods. A new one begins once the previous one has none left.
+  std::array<uint32_t, 2> pending_counts_{};
+  uint8_t period_index_ = 0;
+  Instant period_start_time_{};
 };
 
 }  // namespace remora

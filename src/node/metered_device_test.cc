@@ -101,5 +101,23 @@ TEST_F(MeteredDeviceTest, TimesEveryRequestAgainAfterABurst) {
   EXPECT_EQ(get_write_count(1s), 1);
 }
 
+TEST_F(MeteredDeviceTest, ReportsOneBlockedRequestAmongManyThatComplete) {
+  for (int second = 0; second < 40; ++second) {
+    for (int index = 0; index < 1000; ++index) start_write(1'500'000);
+    if (second == 15) start_write(14'500'000);
+    EXPECT_EQ(meter.poll_blocked_request(/*is_throttled=*/false), second >= 26 && second < 30)
+        << second;
+    scheduler.run_for(1s);
+  }
+}
+
+TEST_F(MeteredDeviceTest, TimeUnderAnIoLimitDoesNotCountAsBlocked) {
+  start_write(100'000'000);
+  for (int second = 0; second < 40; ++second) {
+    EXPECT_EQ(meter.poll_blocked_request(/*is_throttled=*/second <= 20), second >= 30) << second;
+    scheduler.run_for(1s);
+  }
+}
+
 }  // namespace
 }  // namespace remora

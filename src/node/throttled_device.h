@@ -23,6 +23,7 @@ class ThrottledDevice final : public BlockDevice {
 
   // Also applies to the requests that wait.
   void set_limits(const proto::IoLimits& limits);
+  bool has_waiting_request() const { return !waiting_requests_.empty(); }
 
   uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
   void read(uint64_t offset_bytes, Buffer destination, Completion done) override;

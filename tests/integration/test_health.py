@@ -1,11 +1,14 @@
 """No output says ok, drained or complete when it is not."""
 
+import os
 import re
+import signal
 
 import pytest
 
+from tests.integration.test_damaged_blocks import corrupt_block
 from tests.support.cluster import MIB, REPOSITORY_DIRECTORY, CommandError
-from tests.support.guest import Guest, create_filled_guest
+from tests.support.guest import BLOCK_BYTES, Guest, create_filled_guest, is_command_complete
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -33,6 +36,40 @@ def test_status_shows_an_outage_of_etcd_and_each_condition_has_an_alert(cluster)
     rules = (REPOSITORY_DIRECTORY / "monitoring" / "alerts.yml").read_text()
     alerted_codes = "|".join(re.findall(r'code=~?"(.*?)"', rules)).split("|")
     assert set(alerted_codes) == codes - {"volume_in_maintenance"}
+
+
+def test_host_without_etcd_is_reported_and_does_not_restart_under_its_guest(cluster, firewall):
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    wait_until_healthy(cluster)
+    with firewall.separate_processes(["host0"], ["etcd"]):
+        status = wait_until(lambda: cluster.run("status"), lambda status: status["health"] != "ok")
+        assert get_subjects(status, "host_without_etcd") == ["host host0"]
+        with pytest.raises(CommandError, match="cannot use etcd"):
+            cluster.run("host maintenance host0 --allow-attached")
+        os.kill(cluster.get_processes()["host0"]["pid"], signal.SIGHUP)
+        wait_until(lambda: "postponing the reload" in cluster.read_log("host0"))
+        guest.write()
+        guest.check_content()
+    wait_until(lambda: "reloading on a signal" in cluster.read_log("host0"))
+    guest.check_content()
+    wait_until_healthy(cluster)
+
+
+def test_status_names_a_volume_whose_request_does_not_complete(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    guest.volume.wait_for_trimmed_spare()
+    remote_hosts = guest.volume.get_remote_hosts()
+    cluster.kill(*remote_hosts)
+    guest.write(BLOCK_BYTES)
+    corrupt_block(guest, "host0", 0)
+    cookie = guest.handle.aio_pread(bytearray(BLOCK_BYTES), 0)
+    wait_until(lambda: cluster.run_as_text("status"), lambda text: "request to volume db" in text)
+    assert get_subjects(cluster.run("status"), "requests_blocked") == ["host host0"]
+    cluster.restart(*remote_hosts)
+    wait_until(lambda: is_command_complete(guest.handle, cookie))
+    wait_until_healthy(cluster)
 
 
 @pytest.mark.cluster(nodes=4, copy_rate="1MiB")

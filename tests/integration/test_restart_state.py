@@ -1,7 +1,6 @@
 """Every state of a connection and its attachment outlasts a reload."""
 
-import os
-import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -103,10 +102,12 @@ def test_unrecorded_successor_waits_for_etcd(cluster):
     cluster.kill("etcd")
     guest.connect(guest.volume.migrate("host1"))
     guest.fill()
-    os.kill(cluster.get_processes()["host1"]["pid"], signal.SIGHUP)
-    wait_until(lambda: cluster.read_log("host1").count("starting remora") == 2)
-    cluster.run("dev pause host0")  # Otherwise the source may record the successor first.
-    cluster.restart("etcd")
+    with ThreadPoolExecutor() as executor:
+        restart = executor.submit(cluster.restart, "host1")  # A reload would wait for etcd.
+        wait_until(lambda: cluster.read_log("host1").count("starting remora") == 2)
+        cluster.run("dev pause host0")  # Otherwise the source may record the successor first.
+        cluster.restart("etcd")
+        restart.result()
     wait_until(lambda: cluster.read_log("host1").count(READY_MESSAGE) == 2)
     cookie = guest.start_write(0, BLOCK_BYTES)
     cluster.run("dev resume host0")

@@ -19,12 +19,14 @@ inline constexpr ConditionType kVolumeOwnerDown{"volume_owner_down", proto::SEVE
 inline constexpr ConditionType kVolumeStalled{"volume_stalled", proto::SEVERITY_CRITICAL};
 inline constexpr ConditionType kVolumeCopiesCritical{"volume_copies_critical",
                                                      proto::SEVERITY_CRITICAL};
+inline constexpr ConditionType kRequestsBlocked{"requests_blocked", proto::SEVERITY_CRITICAL};
 inline constexpr ConditionType kWritesLost{"writes_lost", proto::SEVERITY_CRITICAL};
 inline constexpr ConditionType kStoreNearlyFull{"store_nearly_full", proto::SEVERITY_CRITICAL};
 inline constexpr ConditionType kVolumeDegraded{"volume_degraded", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kVolumeStateUnknown{"volume_state_unknown", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kVolumeDomainShared{"volume_domain_shared", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kHostDown{"host_down", proto::SEVERITY_WARNING};
+inline constexpr ConditionType kHostWithoutEtcd{"host_without_etcd", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kMaintenanceUnsafe{"maintenance_unsafe", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kStoreFailed{"store_failed", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kStoreUnresponsive{"store_unresponsive", proto::SEVERITY_WARNING};
@@ -37,11 +39,12 @@ inline constexpr ConditionType kDrainStuck{"drain_stuck", proto::SEVERITY_INFO};
 
 // By descending severity.
 inline constexpr std::array kConditionTypes{
-    &kEtcdUnavailable,    &kVolumeOwnerDown, &kVolumeStalled,     &kVolumeCopiesCritical,
-    &kWritesLost,         &kStoreNearlyFull, &kVolumeDegraded,    &kVolumeStateUnknown,
-    &kVolumeDomainShared, &kHostDown,        &kMaintenanceUnsafe, &kStoreFailed,
-    &kStoreUnresponsive,  &kStoreSpaceLow,   &kPlanningPaused,    &kVolumeInMaintenance,
-    &kHostInMaintenance,  &kCopyingPaused,   &kDrainStuck};
+    &kEtcdUnavailable,    &kVolumeOwnerDown,     &kVolumeStalled,     &kVolumeCopiesCritical,
+    &kRequestsBlocked,    &kWritesLost,          &kStoreNearlyFull,   &kVolumeDegraded,
+    &kVolumeStateUnknown, &kVolumeDomainShared,  &kHostDown,          &kHostWithoutEtcd,
+    &kMaintenanceUnsafe,  &kStoreFailed,         &kStoreUnresponsive, &kStoreSpaceLow,
+    &kPlanningPaused,     &kVolumeInMaintenance, &kHostInMaintenance, &kCopyingPaused,
+    &kDrainStuck};
 
 // The caller sets the subject.
 proto::Condition make_condition(const ConditionType& type, std::string message);

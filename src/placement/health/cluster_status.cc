@@ -30,8 +30,8 @@ proto::ClusterStatus::Host describe_host(Context context, const HostView& view) 
   if (view.is_up || view.is_awaiting_poll) {
     host.set_capacity_bytes(view.get_capacity_bytes());
     host.set_live_bytes(view.get_live_bytes());
+    host.set_provisioned_bytes(view.get_provisioned_bytes());
   }
-  host.set_provisioned_bytes(view.get_provisioned_bytes());
   return host;
 }
 
@@ -80,6 +80,23 @@ bool check_grant(Context context, const Reconciler& reconciler, const HostView& 
     return false;
   }
   return !has_local_guest;
+}
+
+// Covers every cause that no condition of the volume names, such as a bug.
+void add_blocked_requests(Context context, const Reconciler& reconciler, const std::string& host,
+                          proto::ClusterStatus& status) {
+  std::vector<std::string> names;
+  for (const VolumeId id : context.monitor.get_reported_state(host).get_blocked_volumes()) {
+    const VolumeCondition* condition = reconciler.find_condition(id);
+    if (condition != nullptr && condition->is_stalled()) continue;
+    const VersionedVolume* volume = context.catalog.find_volume(id);
+    names.push_back(volume != nullptr ? volume->record.name() : fmt::format("{:016x}", id));
+  }
+  if (names.empty()) return;
+  add_condition(status, kRequestsBlocked,
+                fmt::format("a guest's request to volume {} (1 of {}) has waited for over 10 s",
+                            names.front(), names.size()))
+      .set_host(host);
 }
 
 void add_host(Context context, const Reconciler& reconciler, const HostView& host,
@@ -153,6 +170,14 @@ proto::ClusterStatus summarize_cluster(Context context, const Reconciler& reconc
   }
   for (const std::string& name : context.monitor.list_hosts()) {
     add_host(context, reconciler, context.hosts.get_host(name), status);
+    add_blocked_requests(context, reconciler, name, status);
+    const std::string& failure = context.monitor.get_reported_state(name).get_etcd_failure();
+    if (failure.empty() || !etcd_status.ok()) continue;
+    add_condition(status, kHostWithoutEtcd,
+                  "it cannot use etcd, so it can attach no volume, and its guests would wait after "
+                  "a restart of its daemon: " +
+                      failure)
+        .set_host(name);
   }
   std::array<size_t, proto::Severity_ARRAYSIZE> volume_counts{};
   for (const ConditionType* type : kConditionTypes) {

@@ -102,12 +102,14 @@ proto::HostReadiness check_downtime(Context context, const HostView& host,
                                     bool allows_attached_volumes,
                                     const std::set<StoreId>* confirmed_stores) {
   proto::HostReadiness readiness =
-      check_volumes(context, host, [&](const proto::VolumeRecord& record) {
-        const std::string reason = allows_attached_volumes
-                                       ? ""
-                                       : describe_guest_on_host(context.catalog, record, host.name);
-        return reason.empty() ? describe_downtime_risk(context, record, host, confirmed_stores)
-                              : reason;
+      check_volumes(context, host, [&](const proto::VolumeRecord& record) -> std::string {
+        std::string guest = describe_guest_on_host(context.catalog, record, host.name);
+        if (!guest.empty() && !allows_attached_volumes) return guest;
+        if (!guest.empty() &&
+            !context.monitor.get_reported_state(host.name).get_etcd_failure().empty()) {
+          return "its guest would wait after a restart, because the host cannot use etcd";
+        }
+        return describe_downtime_risk(context, record, host, confirmed_stores);
       });
   if (allows_attached_volumes) return readiness;
   add_arriving_volumes(context, host, readiness);

@@ -7,6 +7,9 @@ namespace remora::placement {
 
 void ReportedState::apply_report(proto::HostReport& report, ChangeCallback& on_change) {
   stores_ = report.stores();
+  etcd_failure_ = report.etcd_failure();
+  blocked_volumes_.clear();
+  for (const uint64_t id : report.blocked_volume_ids()) blocked_volumes_.emplace(id);
   retained_replicas_.assign(report.retained_replicas().begin(), report.retained_replicas().end());
   const uint64_t previous_digest = std::exchange(digest_, report.owned_volumes_digest());
   if (digest_ == 0 || digest_ != previous_digest) replace_owned_volumes(report, on_change);

@@ -32,6 +32,8 @@ class ReportedState {
     return retained_replicas_;
   }
   bool is_suspect(VolumeId volume) const { return suspect_volumes_.contains(volume); }
+  const std::set<VolumeId>& get_blocked_volumes() const { return blocked_volumes_; }
+  const std::string& get_etcd_failure() const { return etcd_failure_; }
 
  private:
   struct OwnedVolume {
@@ -45,6 +47,8 @@ class ReportedState {
   uint64_t digest_ = 0;
   std::map<VolumeId, OwnedVolume> owned_volumes_;
   std::set<VolumeId> suspect_volumes_;
+  std::set<VolumeId> blocked_volumes_;
+  std::string etcd_failure_;
   std::vector<proto::RetainedReplica> retained_replicas_;
 };
 
