@@ -13,7 +13,7 @@ constexpr Duration kResultLifetime = 2s;
 
 Transaction make_probe_transaction() {
   return {.conditions = {{metadata::kGenerationKey, metadata::kImpossibleRevision}},
-          .puts = {{metadata::kLastDeletionKey, ""}}};
+          .puts = {{metadata::kGenerationKey, ""}}};
 }
 
 void EtcdProbe::check_etcd(bool allows_cached, StatusCallback done) {
