@@ -21,6 +21,7 @@ class AbsentMemberTest : public IdleClusterFixture {
     first_peer = list_hosts(proto::ROLE_FULL).at(0);
     second_peer = list_hosts(proto::ROLE_FULL).at(1);
     spare = list_hosts(proto::ROLE_SPARE).at(0);
+    second_spare = list_hosts(proto::ROLE_SPARE).at(1);
   }
 
   void stop_with_grant(Host& host) {
@@ -53,12 +54,12 @@ class AbsentMemberTest : public IdleClusterFixture {
   void roll_back_two_members() {
     StorageSnapshot owner_snapshot = prepare_rollback(*owner);
     StorageSnapshot peer_snapshot = prepare_rollback(*first_peer);
-    spare->get_process().crash();
+    for (Host* host : {spare, second_spare}) host->get_process().crash();
     ASSERT_TRUE(write_block(*owner));
     second_peer->get_process().crash();
     restart_from_snapshot(*owner, std::move(owner_snapshot));
     restart_from_snapshot(*first_peer, std::move(peer_snapshot));
-    spare->start_daemon();
+    for (Host* host : {spare, second_spare}) host->start_daemon();
     ASSERT_TRUE(simulation->run_for(1s));
   }
 
@@ -104,7 +105,8 @@ TEST_P(AbsentMemberTest, CleanShutdownDoesNotHideAnEarlierRollback) {
 TEST_P(AbsentMemberTest, RemovalOfARunningHostDoesNotDeclareItLost) {
   second_peer->get_key_values().set_reachable(false);
   for (Host* host : list_hosts(proto::ROLE_UNSPECIFIED)) host->get_process().crash();
-  spare->get_process().crash();  // The drain now has no target.
+  // The drain now has no target.
+  for (Host* host : {spare, second_spare}) host->get_process().crash();
   ASSERT_TRUE(simulation->run_for(1s));
   simulation->get_operator().remove_host(second_peer->get_name());
   ASSERT_TRUE(simulation->run_for(200ms));

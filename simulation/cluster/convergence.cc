@@ -6,6 +6,7 @@
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
+#include "replication/record/witnesses.h"
 
 namespace remora::sim {
 namespace {
@@ -94,7 +95,7 @@ std::string describe_volume_divergence(Cluster& cluster, const MonitoredVolume& 
     ++full_count;
     has_local_copy |= member.host() == record.attachment().host();
   }
-  if (full_count != kCopyCount || record.members_size() > kCopyCount + 1) {
+  if (full_count != kCopyCount || record.members_size() > kWitnessHostCount) {
     return fmt::format("wrong member count: full_count={} member_count={}", full_count,
                        record.members_size());
   }

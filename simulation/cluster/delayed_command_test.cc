@@ -104,7 +104,7 @@ TEST_P(DelayedCommandTest, ForcedAttachThatArrivesBeforeItsDeadlineDoesNotUndoAM
 }
 
 TEST_P(DelayedCommandTest, ClaimDoesNotUndoAMigration) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
   SimulatedKeyValueStore& client = start_lost_claim();
   // Before the claim's deadline.
   simulation->get_operator().send_command(Command::kMigrate, *volume, second_peer->get_name());
@@ -201,7 +201,7 @@ TEST_P(DelayedCommandTest, ResumedHostDropsACommandThatHasFailed) {
 }
 
 TEST_P(DelayedCommandTest, ClaimIsNotResentOnceItsCommandHasFailed) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
   SimulatedKeyValueStore& client = start_lost_claim();
   ASSERT_TRUE(simulation->run_for(kDelay));
   ASSERT_FALSE(wait_for_commands().ok());

@@ -16,10 +16,10 @@ class DirectHandoverTest : public IdleClusterFixture {
   }
 
   void expect_reply_awaits_stored_successor(bool is_prepared) {
-    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
     Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
-    partition_hosts({&destination}, {first_peer, second_peer, spare});
-    partition_hosts({owner}, {spare});
+    partition_hosts({&destination}, {first_peer, second_peer, spare, second_spare});
+    partition_hosts({owner}, {spare, second_spare});
     // Each peer has a heartbeat running behind a slow write, so the release overtakes the next
     // heartbeat.
     for (Host* peer : {first_peer, second_peer}) {
@@ -53,7 +53,7 @@ TEST_P(DirectHandoverTest, PreparedHandoverAlsoWaitsUntilItsSuccessorIsStored) {
 }
 
 TEST_P(DirectHandoverTest, TakeoverWaitsForTheLeaseOfAStoppedSourcesSuccessor) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
   Host& source = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
   // The second release waits for the record of the first handover, and the stop begins meanwhile.
   source.get_key_values().get_options().latency = {100ms, 100ms};
@@ -69,7 +69,7 @@ TEST_P(DirectHandoverTest, TakeoverWaitsForTheLeaseOfAStoppedSourcesSuccessor) {
 
   simulation->get_operator().send_command(Command::kForcedAttach, *volume, second_peer->get_name());
   ASSERT_TRUE(cluster->run_until([&] { return volume->record.is_forced(); }, 5s));
-  partition_hosts({first_peer}, {owner, second_peer, spare});
+  partition_hosts({first_peer}, {owner, second_peer, spare, second_spare});
   ASSERT_EQ(wait_for_command(), absl::OkStatus());
   ASSERT_TRUE(write_block(*second_peer));
   if (is_migrated) EXPECT_FALSE(run_request(*first_peer, RequestKind::kRead, 100ms));

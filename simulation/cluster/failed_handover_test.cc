@@ -9,7 +9,7 @@ namespace {
 class FailedHandoverTest : public IdleClusterFixture {
  protected:
   void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
     destination = list_hosts(proto::ROLE_UNSPECIFIED).at(0);
     ASSERT_TRUE(run_command(Command::kPrepareMigration, *destination));
     ASSERT_TRUE(simulation->run_for(1s));
@@ -113,13 +113,13 @@ TEST_P(FailedHandoverTest, LateReplyToThePreparationDoesNotExpireTheRelease) {
 // G55
 TEST_P(FailedHandoverTest, ReleaseThatOutlastsARenewalIsRefused) {
   stop_placement();
-  for (Host* host : {first_peer, second_peer, spare}) host->get_process().crash();
+  for (Host* host : {first_peer, second_peer, spare, second_spare}) host->get_process().crash();
   ASSERT_TRUE(simulation->run_for(1s));
   cluster->find_guest(*volume)->schedule_event(GuestEvent::kPaused);
   send_destination_event(GuestEvent::kStarted);  // The release waits for a quorum.
   send_destination_event(GuestEvent::kDisconnected);
   ASSERT_TRUE(simulation->run_for(5s));
-  for (Host* host : {first_peer, second_peer, spare}) host->start_daemon();
+  for (Host* host : {first_peer, second_peer, spare, second_spare}) host->start_daemon();
   end_faults();
   EXPECT_EQ(&get_owner(), owner);
   EXPECT_TRUE(write_block(*owner));

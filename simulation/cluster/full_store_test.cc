@@ -17,7 +17,7 @@ TEST_P(FullStoreTest, IncompleteCopyIsRemovedAlthoughOnlyTwoOthersAreComplete) {
   // A draining host takes a spare while writes wait, but no copy.
   const std::string target = list_hosts(proto::ROLE_SPARE).at(0)->get_name();
   Operator& client = simulation->get_operator();
-  client.set_draining(list_hosts(proto::ROLE_UNSPECIFIED).at(0)->get_name(), true);
+  client.set_draining(list_hosts(proto::ROLE_SPARE).at(1)->get_name(), true);
   client.set_draining(target, true);
   ASSERT_TRUE(simulation->run_for(2s));
   for (Host* host : full_hosts) host->get_device().set_full(true);
@@ -49,9 +49,8 @@ TEST_P(FullStoreTest, OtherIncompleteCopyIsRemovedIfTheFirstHoldsAThirdCopy) {
         ->replica_id();
   });
   Operator& client = simulation->get_operator();
-  for (const proto::Role role : {proto::ROLE_UNSPECIFIED, proto::ROLE_SPARE}) {
-    client.set_draining(list_hosts(role).at(0)->get_name(), true);
-  }
+  for (const Host* host : list_hosts(proto::ROLE_SPARE))
+    client.set_draining(host->get_name(), true);
   ASSERT_TRUE(simulation->run_for(2s));
   // The first write is on the owner, full_hosts[1] and `target`.
   const Host* target = nullptr;

@@ -10,8 +10,8 @@ class IdleClusterFixture : public ScenarioFixture {
  protected:
   using Hosts = std::initializer_list<Host*>;
 
-  // Leaves an idle volume with three full members, one of them the owner's, and a fourth host's
-  // spare.
+  // Leaves an idle volume with three full members, one of them the owner's, and spares on a
+  // fourth and a fifth host.
   // Latencies are short and no message is lost, so that the script alone orders the events.
   void start_idle_cluster(size_t host_count) {
     ASSERT_NO_FATAL_FAILURE(start_cluster(host_count, [](Parameters& parameters) {
@@ -29,6 +29,7 @@ class IdleClusterFixture : public ScenarioFixture {
     first_peer = list_hosts(proto::ROLE_FULL).at(0);
     second_peer = list_hosts(proto::ROLE_FULL).at(1);
     if (host_count > kCopyCount) spare = list_hosts(proto::ROLE_SPARE).at(0);
+    if (host_count > kCopyCount + 1) second_spare = list_hosts(proto::ROLE_SPARE).at(1);
     ASSERT_TRUE(write_block(*owner));
     ASSERT_TRUE(simulation->run_for(1s));
   }
@@ -104,6 +105,7 @@ class IdleClusterFixture : public ScenarioFixture {
   Host* first_peer = nullptr;
   Host* second_peer = nullptr;
   Host* spare = nullptr;
+  Host* second_spare = nullptr;
 };
 
 }  // namespace remora::sim

@@ -117,7 +117,7 @@ TEST_P(LatencyScenarioTest, StatisticsNameTwoSlowMembersUntilTheyRecover) {
     const auto attachments = fetch_statistics(get_owner())->attachments();
     const auto attachment =
         std::ranges::find(attachments, volume->record.name(), &proto::AttachmentStatistics::volume);
-    ASSERT_EQ(attachment->members_size(), 4);
+    ASSERT_EQ(attachment->members_size(), 5);
     for (const proto::MemberStatistics& member : attachment->members()) {
       const Host& host = cluster->get_host(member.host());
       const bool is_slow = is_fault_active && std::ranges::count(slow_hosts, &host) != 0;
@@ -130,17 +130,12 @@ TEST_P(LatencyScenarioTest, StatisticsNameTwoSlowMembersUntilTheyRecover) {
 }
 
 // P7.
-TEST_P(LatencyScenarioTest, SlowMemberGetsASpareInAClusterOfThreeDomains) {
+TEST_P(LatencyScenarioTest, SlowMemberDelaysNoWriteInAClusterOfThreeDomains) {
   ASSERT_NO_FATAL_FAILURE(start_idle_volumes({}, 6, /*hosts_per_domain=*/2));
-  ASSERT_TRUE(list_hosts(proto::ROLE_SPARE).empty());
   SimulatedDisk& slow_disk = get_disk(*list_hosts(proto::ROLE_FULL).at(0));
   slow_disk.get_options() = {.latency = {200ms, 200ms}};
   const Load load{.volume = volume, .mean_interval = 50ms};
-  run_load(load, 10s);
   EXPECT_LT(run_load(load, 5s).get_percentile(50), 10ms);
-  slow_disk.get_options() = {};
-  run_load(load, 75s);
-  EXPECT_TRUE(list_hosts(proto::ROLE_SPARE).empty());
 }
 
 TEST_P(LatencyScenarioTest, ReadsAvoidASlowLocalDiskAndReturnToItLater) {

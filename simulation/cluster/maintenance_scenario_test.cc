@@ -48,8 +48,7 @@ TEST_P(MaintenanceScenarioTest, RebootKeepsTheCopyAndTheNextHostWaitsForIt) {
 // Of five hosts, only the owner, the spare and the draining one survive.
 TEST_P(MaintenanceScenarioTest, WritesResumeOnADrainingHostAfterTwoHostsAreLost) {
   ASSERT_NO_FATAL_FAILURE(start_cluster(5));
-  simulation->get_operator().set_draining(list_hosts(proto::ROLE_UNSPECIFIED).at(0)->get_name(),
-                                          true);
+  simulation->get_operator().set_draining(list_hosts(proto::ROLE_SPARE).at(0)->get_name(), true);
   ASSERT_TRUE(simulation->run_for(1s));
   for (const Host* host : list_hosts(proto::ROLE_FULL)) {
     cluster->environment.fabric.isolate_process(host->get_name());

@@ -203,10 +203,10 @@ TEST_P(MetadataLossTest, RebuiltRecordOmitsAMemberWhoseRemovalNoReplicaStored) {
 }
 
 TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
   // The first peer has the write, and then a heartbeat that does not finish. A third host is
   // missing.
-  partition_hosts({owner}, {second_peer, spare});
+  partition_hosts({owner}, {second_peer, spare, second_spare});
   ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 50ms));
   first_peer->get_process().pause();
   ASSERT_TRUE(run_command(Command::kPrepareMigration, *list_hosts(proto::ROLE_UNSPECIFIED).at(0)));
@@ -220,13 +220,13 @@ TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
 
 // L7: otherwise a recovery that surveys every member of the earlier record would trust it.
 TEST_P(MetadataLossTest, NewMembersCountOnlyOnceAnEarlierMemberKnowsOfThem) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
-  partition_hosts({owner}, {first_peer, second_peer, spare});
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
+  partition_hosts({owner}, {first_peer, second_peer, spare, second_spare});
   owner->get_device().get_disk().get_options().latency = {40s, 40s};
   if (run_request(*owner, RequestKind::kWrite, 20s)) {
     cluster->environment.report_violation("commit counted only members that no earlier one knows");
   }
-  EXPECT_GE(volume->record.members_size(), 7);
+  EXPECT_GE(volume->record.members_size(), 8);
   reconnect_hosts(*owner, *first_peer);
   EXPECT_TRUE(wait_for_write(10s));
 }

@@ -176,7 +176,7 @@ TEST_P(OrphanScenarioTest, RestartDeletesTheReplicaOfAnUnfinishedVolumeMarker) {
 
 // The forced deletion is refused until the lost hosts are replaced.
 TEST_P(OrphanScenarioTest, RevivedVolumeIsDeletedAfterTwoHostsAreLost) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
   first_peer->get_process().crash();
   ASSERT_TRUE(run_command(Command::kDetach, *owner));

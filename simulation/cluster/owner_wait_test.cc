@@ -34,7 +34,7 @@ TEST_P(OwnerWaitTest, TakeoverReadsTheTailFromAnotherMemberThanASlowOne) {
 // L41
 TEST_P(OwnerWaitTest, RemovalThatHasWaitedForEtcdIsWithdrawn) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
-  Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  Host& destination = *second_spare;
   ASSERT_TRUE(run_command(Command::kPrepareMigration, destination));
   ASSERT_TRUE(simulation->run_for(20s));
   ASSERT_EQ(get_role(destination), proto::ROLE_FULL);

@@ -11,7 +11,7 @@ class ResumedGuestTest : public IdleClusterFixture {
  protected:
   // Leaves the guest running on `owner`, and its migration to `destination` prepared.
   void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
     destination = list_hosts(proto::ROLE_UNSPECIFIED).at(0);
     send_event(*owner, kStarted);
     ASSERT_TRUE(run_command(Command::kPrepareMigration, *destination));

@@ -8,7 +8,7 @@ namespace {
 using SafetyRuleTest = IdleClusterFixture;
 
 TEST_P(SafetyRuleTest, NewStoreHoldsNoCopyUntilItsWatermarkIsWritten) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
   Host& host = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
   SimulatedKeyValueStore& client = host.get_key_values();
   host.get_process().crash();
@@ -41,7 +41,7 @@ TEST_P(SafetyRuleTest, NewStoreHoldsNoCopyUntilItsWatermarkIsWritten) {
 TEST_P(SafetyRuleTest, OwnerThatReleasedItsLeaseServesNoRead) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   // The stop closes the owner's store. With a fifth member, a takeover leaves it another unsealed.
-  Host& fifth_member = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  Host& fifth_member = *second_spare;
   ASSERT_TRUE(run_command(Command::kPrepareMigration, fifth_member));
   ASSERT_TRUE(simulation->run_for(1s));
   ASSERT_TRUE(write_block(*owner));
@@ -206,7 +206,7 @@ TEST_P(SafetyRuleTest, TakeoverKeepsAWriteThatSurvivesOnlyInAFill) {
 TEST_P(SafetyRuleTest, FillAddsNoCoverageForABlockThatItsSourceHasTrimmed) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   // With a fourth full member, the spare can be trimmed while the target is incomplete.
-  Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  Host& destination = *second_spare;
   Host& target = *first_peer;
   ASSERT_TRUE(run_command(Command::kPrepareMigration, destination));
   cluster->parameters.node.copy_rates = {kBlockBytes / 5, kBlockBytes / 5};
@@ -310,7 +310,7 @@ TEST_P(SafetyRuleTest, TakeoverDoesNotWaitForAStoreThatItsHostReportsAsLost) {
 TEST_P(SafetyRuleTest, OwnerDoesNotReturnAWriteThatOnlyALaterEpochCommitted) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   // With a fifth member, a takeover commits on three and leaves two unsealed.
-  Host& claimant = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  Host& claimant = *second_spare;
   Host& target = *first_peer;
   ASSERT_TRUE(run_command(Command::kPrepareMigration, claimant));
   partition_hosts({&target}, {second_peer, spare, &claimant});

@@ -8,7 +8,7 @@ namespace {
 using ScenarioTest = ScenarioFixture;
 
 TEST_P(ScenarioTest, RestartAfterANewCopyIsCompleteRetiresTheOldCopy) {
-  ASSERT_NO_FATAL_FAILURE(start_cluster(5));
+  ASSERT_NO_FATAL_FAILURE(start_cluster(6));
   const Host& destination = start_migration();
   ASSERT_TRUE(cluster->run_until([&] { return get_role(destination) == proto::ROLE_FULL; }, 60s));
   restart_cluster();
@@ -16,7 +16,7 @@ TEST_P(ScenarioTest, RestartAfterANewCopyIsCompleteRetiresTheOldCopy) {
 }
 
 TEST_P(ScenarioTest, RestartAfterATombstoneIsWrittenDeletesTheReplica) {
-  ASSERT_NO_FATAL_FAILURE(start_cluster(5));
+  ASSERT_NO_FATAL_FAILURE(start_cluster(6));
   const auto has_tombstone = [&](const auto& host) {
     return !cluster->environment.etcd.read_prefix(metadata::get_tombstone_prefix(host->get_name()))
                 .empty();
@@ -69,7 +69,7 @@ TEST_P(ScenarioTest, HostWithAFailedDiskIsReplacedAndNotChosenAgain) {
 }
 
 TEST_P(ScenarioTest, SlowCopyFinishesDespiteResetsAndAStalledTarget) {
-  ASSERT_NO_FATAL_FAILURE(start_cluster(5, [](Parameters& parameters) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(6, [](Parameters& parameters) {
     parameters.workload.max_sector_count = 1024;
     parameters.node.copy_rates = {64 * kKiB, 64 * kKiB};
   }));

@@ -75,6 +75,8 @@ class DataModelTest : public ::testing::Test {
     return check_record_change(data, make_record(1, previous), make_record(1, current));
   }
 
+  const Members converged_members = {
+      {0, ROLE_FULL}, {1, ROLE_FULL}, {2, ROLE_FULL}, {3, ROLE_SPARE}, {5, ROLE_SPARE}};
   const Members normal_members = {{0, ROLE_FULL}, {1, ROLE_FULL}, {2, ROLE_FULL}, {3, ROLE_SPARE}};
   sim::Scheduler scheduler{1};
   sim::KeyValueService etcd{scheduler};
@@ -101,7 +103,7 @@ TEST_F(DataModelTest, FillsShareTheRateOfTheirSourceAndSkipTheOwner) {
 }
 
 TEST_F(DataModelTest, ReturningHostCopiesOnlyWhatChanged) {
-  put_volume(1, normal_members);
+  put_volume(1, converged_members);
   data.set_host_online("host1", false);
   data.set_host_online("host3", false);
   scheduler.run_for(50s);
@@ -144,11 +146,11 @@ TEST_F(DataModelTest, StoppedHostCheckCountsOnlineCopiesAndMembers) {
 }
 
 TEST_F(DataModelTest, ConvergenceCheckDetectsEachDeviation) {
-  put_volume(1, {{1, ROLE_FULL}, {2, ROLE_FULL}, {4, ROLE_FULL}, {3, ROLE_SPARE}});
+  put_volume(1, {{1, ROLE_FULL}, {2, ROLE_FULL}, {4, ROLE_FULL}, {3, ROLE_SPARE}, {5, ROLE_SPARE}});
   EXPECT_THAT(check_convergence(data).ToString(), HasSubstr("no local copy"));
-  put_volume(1, {{0, ROLE_FULL}, {1, ROLE_FULL}, {2, ROLE_FULL}, {6, ROLE_SPARE}});
-  EXPECT_THAT(check_convergence(data).ToString(), HasSubstr("shares a domain"));
-  put_volume(1, normal_members);
+  put_volume(1, {{0, ROLE_FULL}, {1, ROLE_FULL}, {2, ROLE_FULL}, {6, ROLE_SPARE}, {5, ROLE_SPARE}});
+  EXPECT_THAT(check_convergence(data).ToString(), HasSubstr("lacks a spare on host3"));
+  put_volume(1, converged_members);
   EXPECT_THAT(check_convergence(data).ToString(), HasSubstr("unlisted replica"));
   data.delete_replica(get_replica_id(1, 4));
   data.delete_replica(get_replica_id(1, 6));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "placement/state/host_view.h"
+#include "replication/record/witnesses.h"
 
 namespace remora::fleet {
 namespace {
@@ -100,20 +101,30 @@ absl::Status check_stopped_host(const DataModel& data, const std::string& host,
 
 absl::Status check_volume_convergence(const DataModel& data, VolumeId volume) {
   const proto::VolumeRecord& record = *data.find_record(volume);
-  std::vector<std::string> domains;
+  std::map<std::string, int> member_count_by_domain;
   bool has_local_copy = false;
   for (const proto::Member& member : record.members()) {
-    domains.push_back(data.get_hosts().at(member.host()).domain);
+    if (++member_count_by_domain[data.get_hosts().at(member.host()).domain] > 2)
+      return make_violation(record, "has three members in one domain");
     has_local_copy |=
         member.role() == proto::ROLE_FULL && member.host() == record.attachment().host();
   }
   if (list_copy_domains(data, record).size() != kCopyCount ||
+      count_distinct(list_copy_domains(data, record)) != kCopyCount ||
       data.count_replicas(record, &ModelledReplica::is_online_copy) != kCopyCount ||
-      data.count_replicas(record, &ModelledReplica::is_online) != kCopyCount + 1 ||
-      record.members_size() != kCopyCount + 1) {
-    return make_violation(record, "does not have exactly three online copies and a spare");
+      data.count_replicas(record, &ModelledReplica::is_online) != record.members_size() ||
+      record.members_size() > kWitnessHostCount) {
+    return make_violation(record, "does not have exactly three online copies and online spares");
   }
-  if (count_distinct(domains) != domains.size()) return make_violation(record, "shares a domain");
+  if (std::ssize(member_count_by_domain) < kWitnessHostCount) {
+    const int domain_limit = record.members_size() < kWitnessHostCount ? 2 : 1;
+    for (const auto& [name, host] : data.get_hosts()) {
+      if (host.is_online && member_count_by_domain[host.domain] < domain_limit &&
+          std::ranges::count(record.members(), name, &proto::Member::host) == 0) {
+        return make_violation(record, "lacks a spare on " + name);
+      }
+    }
+  }
   return has_local_copy || !has_space_for_local_copy(data, record)
              ? absl::OkStatus()
              : make_violation(record, "has no local copy");

@@ -15,7 +15,7 @@ absl::Status check_record_change(const DataModel& data, const proto::VolumeRecor
 absl::Status check_stopped_host(const DataModel& data, const std::string& host, int min_copy_count);
 
 // The volume has exactly three online complete copies in three domains, one on its guest's host if
-// that has the space, and an online spare in a fourth.
+// that has the space, and two online spares, in further domains as far as the online hosts allow.
 absl::Status check_volume_convergence(const DataModel& data, VolumeId volume);
 // No online store of the host holds a replica that no record lists, or exceeds its capacity.
 absl::Status check_host_convergence(const DataModel& data, const std::string& name);

@@ -162,6 +162,7 @@ class OvercommitTest : public ServiceFixture {
       ASSERT_TRUE(create_volume(std::to_string(index), host, kVolumeBytes).ok());
     }
     expect_six_copies_per_host();
+    initial_copied_bytes = get_copied_bytes();
   }
 
   void expect_six_copies_per_host() {
@@ -171,6 +172,8 @@ class OvercommitTest : public ServiceFixture {
     }
     expect_no_change();
   }
+
+  uint64_t initial_copied_bytes = 0;
 };
 
 TEST_F(OvercommitTest, UnevenlyWrittenVolumesCauseNoSeventhCopy) {
@@ -178,7 +181,7 @@ TEST_F(OvercommitTest, UnevenlyWrittenVolumesCauseNoSeventhCopy) {
     ASSERT_TRUE(call_on_volume(rpc::kAttachVolume, name, "host0").ok());
   }
   expect_six_copies_per_host();
-  EXPECT_EQ(get_copied_bytes(), 0);
+  EXPECT_EQ(get_copied_bytes() - initial_copied_bytes, 0);
 }
 
 TEST_F(OvercommitTest, FarCopyLeavesTheStoreThatAMigrationOvercommits) {
@@ -187,7 +190,8 @@ TEST_F(OvercommitTest, FarCopyLeavesTheStoreThatAMigrationOvercommits) {
   ASSERT_TRUE(call_on_volume(rpc::kMigrateVolume, "0", destination).ok());
   expect_six_copies_per_host();
   EXPECT_THAT(list_hosts("0"), Contains(destination));
-  EXPECT_EQ(get_copied_bytes(), 2 * kVolumeBytes);  // The local copy, and one move.
+  EXPECT_EQ(get_copied_bytes() - initial_copied_bytes,
+            2 * kVolumeBytes);  // The local copy, and one move.
 }
 
 TEST_F(OvercommitTest, MovesOfOneRoundTogetherDoNotOvercommitTheirTarget) {

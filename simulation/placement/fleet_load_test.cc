@@ -23,8 +23,8 @@ TEST_F(FleetLoadTest, LeastLoadedHostDoesNotReceiveAllSparesOfADrain) {
     spare_count +=
         std::ranges::count(list_hosts(std::to_string(index), proto::ROLE_SPARE), "host40");
   }
-  EXPECT_GT(spare_count, kVolumesPerHost);
-  EXPECT_LT(spare_count, 7 * kVolumesPerHost);
+  EXPECT_GT(spare_count, kSpareCount * kVolumesPerHost);
+  EXPECT_LT(spare_count, 7 * kSpareCount * kVolumesPerHost);
 }
 
 TEST_F(FleetLoadTest, PreparationReachesTheDestinationWithoutAnEtcdRead) {

@@ -69,7 +69,8 @@ TEST_F(MaintenanceTest, GrantsOneHostOfAVolumeAtATime) {
   EXPECT_EQ(request_grant("host1"), "granted");
   EXPECT_EQ(request_grant("host1"), "granted");
   EXPECT_EQ(request_grant("host4"), "granted");
-  EXPECT_EQ(request_grant("host2"), "online full copies would drop to 1; host1 is in maintenance");
+  EXPECT_EQ(request_grant("host2"),
+            "online full copies would drop to 1; host1 is in maintenance; host4 is in maintenance");
   EXPECT_THAT(request_grant("host3"), HasSubstr("online members would drop to 2"));
   EXPECT_THAT(request_grant("host9"), HasSubstr("unknown host"));
   ASSERT_TRUE(call_on_host(rpc::kEndMaintenance, "host1").ok());
@@ -95,20 +96,23 @@ TEST_F(MaintenanceTest, ThreeHostsCannotSpareOne) {
   EXPECT_THAT(request_grant("host1"), HasSubstr("it has no spare"));
 }
 
-TEST_F(MaintenanceTest, ThreeDomainsGetASpareForTheDuration) {
+TEST_F(MaintenanceTest, VolumeWhoseSpareIsInMaintenanceGetsAnotherForTheDuration) {
   add_hosts(3);
   add_host("host3", "2");
   add_guest("db", "host0");
-  ASSERT_THAT(list_hosts("db", proto::ROLE_SPARE), IsEmpty());
+  add_host("host4", "2");
+  scheduler.run_for(1s);
+  ASSERT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3"));
+  ASSERT_EQ(request_grant("host3"), "granted");
   request_grant("host1");
   scheduler.run_for(1s);
   EXPECT_EQ(request_grant("host1"), "granted");
   scheduler.run_for(1s);
   expect_no_change();
-  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3"));
+  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3", "host4"));
   ASSERT_TRUE(call_on_host(rpc::kEndMaintenance, "host1").ok());
   scheduler.run_for(1s);
-  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), IsEmpty());
+  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), SizeIs(1));
 }
 
 TEST_F(MaintenanceTest, ConcurrentRequestsGetOneGrant) {
@@ -236,20 +240,21 @@ TEST_F(MaintenanceTest, PlanFollowsADirectHandoverThatIsNotRecordedYet) {
 // W16.
 TEST_F(MaintenanceTest, MigrationInFlightBlocksAGrantAndARemoval) {
   start_cluster();
-  hosts.at("host4").process.pause();
+  add_hosts(1);
+  hosts.at("host5").process.pause();
   rpc::Channel channel(client.process, "placement",
                        [this] { return client.network.connect("placement0:1", "placement"); });
   proto::MigrateVolumeRequest request;
   request.set_name("db");
-  request.set_host("host4");
+  request.set_host("host5");
   channel.call(rpc::kMigrateVolume, request, 50s, [](const auto&) {});
   scheduler.run_for(100ms);
-  EXPECT_EQ(request_grant("host4"), "a command is moving it to this host");
-  ASSERT_EQ(describe_reply(call_on_host(rpc::kRemoveHost, "host4")),
+  EXPECT_EQ(request_grant("host5"), "a command is moving it to this host");
+  ASSERT_EQ(describe_reply(call_on_host(rpc::kRemoveHost, "host5")),
             "a command is moving it to this host");
-  EXPECT_FALSE(get_status().hosts(4).is_safe_to_reboot());
+  EXPECT_FALSE(get_status().hosts(5).is_safe_to_reboot());
   scheduler.run_for(20s);
-  EXPECT_TRUE(call_on_host(rpc::kRemoveHost, "host4", true)->is_ready());
+  EXPECT_TRUE(call_on_host(rpc::kRemoveHost, "host5", true)->is_ready());
 }
 
 // W16.

@@ -73,11 +73,11 @@ TEST_F(PlacementServiceTest, HostThatRewritesItsRecordDuringACommandIsNotReporte
   EXPECT_THAT(call(rpc::kListEvents, request)->events(), SizeIs(1));
 }
 
-TEST_F(PlacementServiceTest, CreatesThreeFullMembersAndASpare) {
+TEST_F(PlacementServiceTest, CreatesThreeFullMembersAndTwoSpares) {
   add_hosts(5);
   ASSERT_TRUE(create_volume("db", "host4").ok());
   EXPECT_THAT(list_hosts("db"), ElementsAre("host4", "host0", "host1"));
-  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host2"));
+  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host2", "host3"));
   EXPECT_EQ(call_on_volume(rpc::kShowVolume, "db")->min_durable_copies(), 3);
   scheduler.run_for(2 * metadata::EventRecorder::kWriteDelay);  // For the command's event.
   expect_no_change();

@@ -10,14 +10,14 @@ using SpareTest = ServiceFixture;
 
 // P9.
 TEST_F(SpareTest, OfflineSpareGetsASubstituteBeforeTheReplacementDelay) {
-  add_hosts(5);
+  add_hosts(6);
   add_guest("db", "host0");
   scheduler.run_for(1s);
   stop_host("host3");
   scheduler.run_for(3s);
-  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3"));
+  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3", "host4"));
   scheduler.run_for(kReplacementDelay / 2);
-  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host4"));
+  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host4", "host5"));
 }
 
 // W61.
@@ -61,7 +61,7 @@ TEST_F(SpareTest, OfflineSpareDegradesAVolumeInMaintenance) {
   add_hosts(6);
   add_guest("db", "host0");
   scheduler.run_for(1s);
-  ASSERT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3"));
+  ASSERT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3", "host4"));
   proto::StartMaintenanceRequest request;
   request.set_host("host1");
   request.set_max_downtime_seconds(3600);

@@ -170,7 +170,7 @@ def start_with_new_store(cluster, wiped_host):
                description="the label of the new store")
 
 
-@pytest.mark.cluster(nodes=5)
+@pytest.mark.cluster(nodes=6)
 def test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup(cluster):
     """L57."""
     lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
@@ -180,7 +180,7 @@ def test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup(
     assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
 
 
-@pytest.mark.cluster(nodes=5)
+@pytest.mark.cluster(nodes=6)
 def test_store_replaced_between_two_recoveries_proves_nothing(cluster, tmp_path):
     """L57: the backup lists the absent hosts, but not `wiped_host` with its former store."""
     lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
@@ -195,7 +195,7 @@ def test_store_replaced_between_two_recoveries_proves_nothing(cluster, tmp_path)
     assert [entry["may_lack_later_writes"] for entry in report["unproven_volumes"]] == [True]
 
 
-@pytest.mark.cluster(nodes=5)
+@pytest.mark.cluster(nodes=6)
 def test_store_formatted_between_two_recoveries_proves_nothing(cluster, tmp_path):
     """L71: the backup lists the absent hosts, but not `host` with its former store."""
     guest = create_filled_guest(cluster, MIB)

@@ -88,6 +88,7 @@ def test_two_members_drain_at_once(cluster):
     guest.check_content()
 
 
+@pytest.mark.cluster(nodes=6)
 def test_benchmark_drains_a_host_with_neighbours(cluster):
     options = ("--size 64MiB --write-rate 2000 --warm-up 0.2 --duration 1 --neighbour-size 8MiB "
                "--neighbour-rate 100 --polling off --quiet --json")

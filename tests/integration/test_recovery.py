@@ -231,6 +231,7 @@ def roll_back_forced_attach(guest, new_hosts, save_etcd, restore_etcd):
     return uri
 
 
+@pytest.mark.cluster(nodes=4)
 def test_rolled_back_data_directory_of_etcd_keeps_a_former_owner_fenced(cluster, tmp_path):
     guest = create_filled_guest(cluster, 4 * MIB)
     roll_back_forced_attach(guest, guest.volume.get_remote_hosts(),
@@ -253,8 +254,9 @@ def test_owner_serves_after_a_restart_of_etcd_with_two_members_lost(cluster):
     guest.check_content()
 
 
+@pytest.mark.cluster(nodes=4)
 def test_restored_snapshot_freezes_hosts_that_know_nothing_newer(cluster, tmp_path):
-    """L19: the fenced owner, its spare and a free host would otherwise form a quorum."""
+    """L19: the fenced owner would otherwise get a lease from etcd."""
     guest = create_filled_guest(cluster, 4 * MIB)
     fenced_handle, fenced_uri = guest.handle, guest.uri
     new_hosts = guest.volume.get_remote_hosts()

@@ -34,7 +34,6 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
   };
   update_exclusions(hosts, has_passed, result.history);
   result.history.unverified_members = update_verifications(record, report, now, has_passed);
-  result.history.slow_members = update_slow_members(report, now, has_passed);
 
   std::map<ReplicaId, Observation> previous = std::exchange(observations_, {});
   if (report == nullptr) return result;
@@ -118,22 +117,6 @@ std::set<ReplicaId> MemberTracker::update_verifications(const proto::VolumeRecor
     unverified_members.insert(id);
   }
   return unverified_members;
-}
-
-std::set<ReplicaId> MemberTracker::update_slow_members(const proto::OwnedVolumeReport* report,
-                                                       Instant now, DeadlineCheck has_passed) {
-  for (auto& [id, deadline] : slow_deadlines_) deadline = std::min(deadline, now + kSlowPeriod);
-  if (report != nullptr) {
-    for (const auto& state : report->members()) {
-      if (state.delays_commits()) slow_deadlines_[ReplicaId(state.replica_id())] = Instant::max();
-    }
-  }
-  std::erase_if(slow_deadlines_, [&](const auto& entry) {
-    return entry.second != Instant::max() && has_passed(entry.second);
-  });
-  std::set<ReplicaId> slow_members;
-  for (const auto& [id, deadline] : slow_deadlines_) slow_members.insert(id);
-  return slow_members;
 }
 
 void MemberTracker::exclude_host(const std::string& host, Instant now) {

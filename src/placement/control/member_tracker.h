@@ -19,9 +19,6 @@ class MemberTracker {
   static constexpr Duration kProgressTimeout = 15s;
   // An offline spare gets a substitute after this. A restart of its daemon takes less.
   static constexpr Duration kOfflineTimeout = 5s;
-  // A member counts as slow for this long after its last such report, because an idle guest or a
-  // new owner has no measurement.
-  static constexpr Duration kSlowPeriod = 60s;
 
   struct Result {
     MemberHistory history;
@@ -68,13 +65,10 @@ class MemberTracker {
   std::set<ReplicaId> update_verifications(const proto::VolumeRecord& record,
                                            const proto::OwnedVolumeReport* report, Instant now,
                                            DeadlineCheck has_passed);
-  std::set<ReplicaId> update_slow_members(const proto::OwnedVolumeReport* report, Instant now,
-                                          DeadlineCheck has_passed);
   Instant start_exclusion(Instant now);
 
   Duration replacement_delay_;
   std::map<ReplicaId, Observation> observations_;
-  std::map<ReplicaId, Instant> slow_deadlines_;  // Instant::max() while it is reported.
   std::map<std::string, Instant> exclusion_deadlines_;
   std::map<ReplicaId, Verification> verifications_;
   std::map<std::string, FailingHost> failing_hosts_;

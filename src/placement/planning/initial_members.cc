@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <functional>
+#include <algorithm>
 #include <utility>
 
 namespace remora::placement {
@@ -33,16 +33,21 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
                                                      first_host->describe_ineligibility()));
   }
   std::vector<Addition> members;
-  DomainSet domains;
-  for (int index = 0; index <= kCopyCount; ++index) {
+  DomainUsage domains;
+  for (int index = 0; index < kCopyCount + kSpareCount; ++index) {
     const HostView* host = first_host;
-    if (index == kCopyCount) {
-      host = hosts.find_least_loaded(domains, std::mem_fn(&HostView::has_space));
+    if (index >= kCopyCount) {
+      const auto accepts_spare = [&](const HostView& candidate) {
+        return candidate.has_space() &&
+               std::ranges::count(members, &candidate, &Addition::host) == 0;
+      };
+      host = hosts.find_least_loaded(domains.used, accepts_spare);
+      if (host == nullptr) host = hosts.find_least_loaded(domains.full, accepts_spare);
     } else if (index != 0 || first_host == nullptr) {
-      host = find_copy_host(hosts, domains);
+      host = find_copy_host(hosts, domains.used);
     }
     if (host == nullptr) break;
-    domains.insert(host->domain);
+    domains.add_member(*host);
     members.push_back({host, host->choose_store(0)->id,
                        index < kCopyCount ? proto::ROLE_FULL : proto::ROLE_SPARE});
   }

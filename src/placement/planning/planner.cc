@@ -201,8 +201,8 @@ class Planner {
   }
 
   // Prefers a host with another volume of the VM, so that the VM can move there without a copy.
-  // Next is the spare, which has the newest writes and an unused domain. For a repair, a third copy
-  // in a used domain is better than none.
+  // Next is the first listed spare in an unused domain, which has the newest writes. For a repair,
+  // a third copy in a used domain is better than none.
   const HostView* find_far_target(HostPredicate predicate) const {
     const auto is_target = [&](const HostView& host) {
       return predicate(host) && can_receive_copy(host);
@@ -212,8 +212,10 @@ class Planner {
       const HostView& host = hosts_.get_host(name);
       if (host.is_eligible() && !domains.contains(host.domain) && is_target(host)) return &host;
     }
-    for (const MemberView& member : members_) {
-      if (member.is_kept_spare() && is_target(*member.host)) return member.host;
+    for (const proto::Member& entry : record_.members()) {
+      const MemberView& member = layout_.get_member(ReplicaId(entry.replica_id()));
+      const HostView& host = *member.host;
+      if (member.is_kept_spare() && !domains.contains(host.domain) && is_target(host)) return &host;
     }
     if (const HostView* host = hosts_.find_least_loaded(domains, is_target)) return host;
     const bool has_busy_target =
@@ -248,58 +250,38 @@ class Planner {
                        condition, (layout_.get_copy_bytes() + kMiB - 1) / kMiB);
   }
 
-  bool has_standing_spare() const {
-    return std::ranges::any_of(members_, [this](const MemberView& member) {
-      return member.is_kept_spare() && !layout_.get_history().offline_spares.contains(member.id);
-    });
+  bool is_standing_spare(const MemberView& member) const {
+    return member.is_kept_spare() && !layout_.get_history().offline_spares.contains(member.id);
   }
 
+  // Adds a missing spare, or one in an unused domain that displaces a spare in a shared domain.
   void plan_spare() {
-    if (has_standing_spare() || !has_room()) return;
-    DomainSet domains = layout_.collect_domains(&MemberView::is_live_copy);
-    // A surplus copy stops counting before its removal, so the spare must not wait for its domain.
-    if (!hosts_.has_other_domain(domains) &&
-        layout_.count_members(&MemberView::is_kept_copy) == kCopyCount) {
-      domains = layout_.collect_domains(&MemberView::is_kept_copy);
+    if (!has_room()) return;
+    DomainUsage usage;
+    int spare_count = 0;
+    bool has_spare_in_shared_domain = false;
+    for (const MemberView& member : members_) {
+      if (is_standing_spare(member)) {
+        ++spare_count;
+        has_spare_in_shared_domain |= usage.used.contains(member.host->domain);
+      }
+      if (is_standing_spare(member) || member.is_kept_copy()) usage.add_member(*member.host);
     }
-    // With three domains this holds for every volume, which must not run at each host's change.
-    plan_.needs_domain = !hosts_.has_other_domain(domains);
-    if (plan_.needs_domain) return plan_slow_member_spare();
-    const HostView* host = find_or_retry_spare_host(domains);
-    plan_.needs_host |= host == nullptr;
-    if (host != nullptr) add_spare(*host);
+    const bool lacks_spare = spare_count < kSpareCount;
+    if (!lacks_spare && !has_spare_in_shared_domain) return;
+    DomainSet occupied_domains = layout_.collect_domains(&MemberView::is_live_copy);
+    occupied_domains.insert(usage.used.begin(), usage.used.end());
+    const HostView* host = find_spare_host(occupied_domains);
+    // A surplus copy stops counting before its removal, so a spare must not wait for its domain.
+    if (host == nullptr) host = find_spare_host(usage.used);
+    if (host == nullptr && lacks_spare) host = find_or_retry_spare_host(usage.full);
+    if (host != nullptr) return add_spare(*host);
+    // With few domains this holds for every volume, which must not run at each host's change.
+    plan_.needs_domain = !hosts_.has_other_domain(lacks_spare ? usage.full : usage.used);
+    plan_.needs_host |= !plan_.needs_domain;
   }
 
-  const MemberView* find_slow_copy() const {
-    const auto found = std::ranges::find_if(members_, [this](const MemberView& member) {
-      return member.is_kept_copy() && layout_.get_history().slow_members.contains(member.id);
-    });
-    return found == members_.end() ? nullptr : &*found;
-  }
-
-  // Returns the spare that takes a slow copy's writes for lack of one in a fourth domain, or null.
-  const MemberView* find_slow_member_spare() const {
-    if (find_slow_copy() == nullptr || has_standing_spare()) return nullptr;
-    const auto found = std::ranges::find_if(members_, [](const MemberView& member) {
-      return member.is_spare() && !member.is_dead && member.is_reachable &&
-             member.host->is_in_service();
-    });
-    return found == members_.end() ? nullptr : &*found;
-  }
-
-  // In the slow copy's domain, it keeps each write in three domains.
-  void plan_slow_member_spare() {
-    const MemberView* slow_copy = find_slow_copy();
-    if (slow_copy == nullptr || find_slow_member_spare() != nullptr) return;
-    const HostView* host = hosts_.find_least_loaded({}, [&](const HostView& candidate) {
-      return candidate.domain == slow_copy->host->domain && accepts_spare(candidate);
-    });
-    if (host == nullptr) host = find_or_retry_spare_host({});
-    plan_.needs_host |= host == nullptr;
-    if (host != nullptr) add_spare(*host);
-  }
-
-  // Without it, a cluster of three domains could never grant maintenance.
+  // The standing spares may be on hosts that are in maintenance too.
   void plan_maintenance_spare() {
     if (layout_.count_maintenance_deficit(/*counts_draining=*/false) == 0 || !has_room()) return;
     const HostView* host = find_spare_host(layout_.collect_domains(&MemberView::is_reachable));
@@ -313,7 +295,6 @@ class Planner {
     std::vector<const MemberView*> surplus;
     for (const MemberView& member : members_) {
       if (member.is_kept || (member.is_destination && !member.is_dead)) continue;
-      if (&member == find_slow_member_spare()) continue;
       if (!layout_.is_needed_for_maintenance(member)) {
         surplus.push_back(&member);
       } else if (member.host->is_draining) {

@@ -1,8 +1,8 @@
 // Decides the next change to one volume's members. Pure functions: no I/O, time or randomness.
 //
-// The goal is three full members in distinct domains, one of them on the guest's host, and a spare
-// in a fourth domain. Members are added first and removed last. With unchanged hosts, applying the
-// steps reaches a record for which there is no step.
+// The goal is three full members in distinct domains, one of them on the guest's host, and two
+// spares, in further domains if possible. Members are added first and removed last. With unchanged
+// hosts, applying the steps reaches a record for which there is no step.
 #pragma once
 
 #include <optional>

@@ -23,7 +23,6 @@ class ConvergenceModel {
           host.stores.push_back({.id = StoreId(1000), .capacity_bytes = 100 * kGiB});
       });
     }
-    has_fourth_domain_ = domain_count > kCopyCount;
     record_.mutable_attachment()->set_host("A");
     add_members(*plan_initial_members(hosts_, nullptr));
   }
@@ -108,16 +107,25 @@ class ConvergenceModel {
   }
 
   void expect_goal() const {
-    DomainSet domains;
+    std::multiset<std::string> member_domains;
+    DomainSet copy_domains;
     std::vector<std::string> full_hosts;
     for (const proto::Member& member : record_.members()) {
       EXPECT_TRUE(is_reachable(member));
-      EXPECT_TRUE(domains.insert(hosts_.get_host(member.host()).domain).second);
-      if (member.role() == proto::ROLE_FULL) full_hosts.push_back(member.host());
+      const std::string& domain = *member_domains.insert(hosts_.get_host(member.host()).domain);
+      EXPECT_LE(member_domains.count(domain), 2);
+      if (member.role() != proto::ROLE_FULL) continue;
+      EXPECT_TRUE(copy_domains.insert(domain).second);
+      full_hosts.push_back(member.host());
     }
     EXPECT_EQ(full_hosts.size(), kCopyCount);
     EXPECT_THAT(full_hosts, ::testing::Contains(record_.attachment().host()));
-    EXPECT_EQ(record_.members_size(), kCopyCount + (has_fourth_domain_ ? 1 : 0));
+    DomainUsage capacity;
+    for (const std::string& name : names_) capacity.add_member(hosts_.get_host(name));
+    EXPECT_EQ(member_domains.size(),
+              std::min<size_t>(capacity.used.size() + capacity.full.size(), kWitnessHostCount));
+    EXPECT_EQ(DomainSet(member_domains.begin(), member_domains.end()).size(),
+              std::min<size_t>(capacity.used.size(), kWitnessHostCount));
   }
 
  private:
@@ -155,7 +163,6 @@ class ConvergenceModel {
   CopyAdmission admission_{hosts_};
   std::optional<BalanceMove> move_;
   std::vector<std::string> names_;
-  bool has_fourth_domain_ = false;
   proto::VolumeRecord record_;
 };
 

@@ -101,7 +101,7 @@ struct Inputs {
       hosts.update_host(host.name, [&](HostView& view) { view.replicas = {{id, {}, live_bytes}}; });
     }
     if (has(":unwritable")) history.unwritable_members.insert(id);
-    if (has(":slow")) history.slow_members.insert(id);
+    if (has(":offline")) history.offline_spares.insert(id);
     if (has(":connecting")) history.connecting_members.insert(id);
     auto& state = *report.add_members();
     state.set_replica_id(id.value());
@@ -133,19 +133,22 @@ std::string describe_step(const proto::VolumeRecord& record, const Plan& plan) {
 
 // clang-format off
 const std::vector<Scenario> kScenarios = {
-    {"GoalNeedsNoStep", "A B C D E", "A B C D?", "A", ""},
+    {"GoalNeedsNoStep", "A B C D E F", "A B C D? E?", "A", ""},
     {"ThreeHostsNeedNoSpare", "A B C", "A B C", "A", ""},
     {"AddsSpareInFourthDomain", "A B C D=A E", "A B C", "A", "?E"},
-    {"ReplacesSpareInUsedDomain", "A B C D=A E", "A B C D?", "A", "?E"},
-    {"RemovesSecondSpare", "A B C D E", "A B C D? E?", "A", "-E"},
+    {"AddsSecondSpareInFifthDomain", "A B C D E=D F", "A B C D?", "A", "?F"},
+    {"RemovesThirdSpare", "A B C D E F", "A B C D? E? F?", "A", "-F"},
+    {"ReplacesSpareInUsedDomain", "A B C D=A E F", "A B C D? E?", "A", "?F"},
+    {"RemovesSpareInUsedDomainFirst", "A B C D=A E F", "A B C D? E? F?", "A", "-D"},
     // P7.
-    {"ThreeDomainsHaveNoStandingSpare", "A B C D=A", "A B C", "A", ""},
-    {"SlowCopyGetsASpareInItsDomain", "A B C D=A E=B", "A B:slow C", "A", "?E"},
-    {"SlowCopyGetsASpareOnAnyFourthHost", "A B C D=A", "A B:slow C", "A", "?D"},
-    {"SlowCopyKeepsItsSpare", "A B C D=A E=B", "A B:slow C E?", "A", ""},
-    {"SlowCopyKeepsOnlyOneSpare", "A B C D=B E=B", "A B:slow C D? E?", "A", "-E"},
-    {"SpareOfASlowCopyLeavesADrainingHost", "A B C D=B:draining", "A B:slow C D?", "A", "-D"},
-    {"SlowCopyPrefersTheSpareInAFourthDomain", "A B C D=B E", "A B:slow C D? E?", "A", "-D"},
+    {"ThreeDomainsHaveStandingSpares", "A B C D=A E=A F=B", "A B C D?", "A", "?F"},
+    {"ThreeDomainsKeepTheirSpares", "A B C D=A E=B F=C", "A B C D? E?", "A", ""},
+    {"DomainGetsNoThirdMember", "A B C D=A E=A", "A B C D?", "A", ""},
+    {"RemovesThirdMemberOfADomain", "A B C D=B E=B", "A B C D? E?", "A", "-E"},
+    {"SpareInUsedDomainLeavesADrainingHost", "A B C D=B:draining", "A B C D?", "A", "-D"},
+    {"OfflineSpareGetsASubstituteInAUsedDomain", "A B C D:down E F=A", "A B C D?:offline E?", "A", "?F"},
+    {"SubstituteInAUsedDomainDisplacesOfflineSpare", "A B C D:down E F=A", "A B C D?:offline E? F?", "A", "-D"},
+    {"DrainPromotesNoSpareInAUsedDomain", "A B C:draining D=A E=B F=C", "A B C D? E?", "A", "+F"},
 
     {"AddsCopyOnGuestHost", "A B C D E", "A B C D?", "E", "+E"},
     {"PromotesSpareOnGuestHost", "A B C D E", "A B C D?", "D", "+D"},
@@ -167,7 +170,7 @@ const std::vector<Scenario> kScenarios = {
     {"RemovesDeadDestination", "A B C D E:absent", "A B C D? E+", "A", "-E", "E"},
     {"DestinationInUsedDomainDoesNotFreeDrainingCopy", "A B C:draining E=B", "A B C E", "A", "", "E", "no eligible host"},
 
-    {"WaitsForHostThatIsBrieflyDown", "A B C:down D E", "A B C D?", "A", ""},
+    {"WaitsForHostThatIsBrieflyDown", "A B C:down D E F", "A B C D? E?", "A", ""},
     {"PromotesSpareForAbsentHost", "E A B C:absent D", "A B C D?", "A", "+D"},
     {"ReplacesFailedStore", "A B C:failed D", "A B C D?", "A", "+D"},
     {"ReplacesUnwritableMember", "A B C D", "A B C:unwritable D?", "A", "+D"},
@@ -190,7 +193,7 @@ const std::vector<Scenario> kScenarios = {
     {"RemovesLostCopyBeforeItsDomainIsReplaced", "A B C:failed D=B E", "A B C D E+", "A", "-C"},
     {"RemovesRetiringCopyBeforeItsDomainIsReplaced", "A B C:retiring:down D=B E", "A B C D E+", "A", "-C"},
     {"RepairStopsAtAdmissionLimit", "A B C:absent D:full", "A B C D?", "A", "", "", "no eligible host"},
-    {"RemovesSpareOnlyIfThreeAreComplete", "A B C:down D E", "A B C D? E?", "A", "", "", "three other copies"},
+    {"RemovesSpareOnlyIfThreeAreComplete", "A B C:down D E F", "A B C D? E? F?", "A", "", "", "three other copies"},
 
     {"StallAddsOneSpare", "A B:down C:down D E F", "A B C D?", "A", "?E"},
     {"StallAddsTwoSpares", "A B:down C:down D:down E F G", "A B C D?", "A", "?E ?F"},
@@ -218,25 +221,25 @@ const std::vector<Scenario> kScenarios = {
      "A B:partitioned C:partitioned D?:partitioned E?:partitioned F?:partitioned G?:partitioned H?:partitioned", "A", ""},
 
     {"DrainPromotesSpare", "A B C:draining D E", "A B C D?", "A", "+D"},
-    {"DrainKeepsLocalCopyOfGuest", "A:draining B C D E", "A B C D?", "A", ""},
+    {"DrainKeepsLocalCopyOfGuest", "A:draining B C D E F", "A B C D? E?", "A", ""},
     {"DrainMovesCopyOfDetachedVolume", "A:draining B C D E", "A B C D?", "", "+D"},
     // P8.
     {"AddsSpareInTheDomainOfASurplusCopyBeforeItsRemoval", "A:draining B C D E=A", "A B C D", "D", "?E"},
     {"DrainAddsSpareFirst", "A B C D:draining E", "A B C D?", "A", "?E"},
     {"DrainRemovesSpareWithoutReplacement", "A B C D:draining", "A B C D?", "A", "-D"},
-    {"DrainNeedsUnusedDomain", "A B C:draining D=B", "A B C", "A", "", "", "unused domain"},
+    {"DrainNeedsUnusedDomain", "A B C:draining D=B", "A B C D?", "A", "", "", "unused domain"},
 
     {"DrainAvoidsBusyTarget", "A B C:draining D:busy E", "A B C D?", "A", "+E"},
-    {"LocalityWaitsForBusyGuestHost", "A B C D E:busy", "A B C D?", "E", "", "", "other copies"},
-    {"DrainWaitsForBusySource", "A B:sending C:draining D E", "A B C D?", "A", "", "", "other copies"},
+    {"LocalityWaitsForBusyGuestHost", "A B C D E:busy F", "A B C D? F?", "E", "", "", "other copies"},
+    {"DrainWaitsForBusySource", "A B:sending C:draining D E F", "A B C D? E?", "A", "", "", "other copies"},
     {"OwnersCopyIsNoSource", "A:sending B C:draining D E", "A B C D?", "A", "+D"},
     {"RelocationDoesNotDelayRepair", "A B:sending C:absent D:busy", "A B C D?", "A", "+D"},
     {"RepairDoesNotDelayUrgentRepair", "A B:absent C:absent D:saturated E:full F:full", "A B C D? E?", "A", "+D"},
-    {"RepairWaitsForUnusedDomain", "A B C:absent D:saturated E=A", "A B C D?", "A", "", "", "other copies"},
+    {"RepairWaitsForUnusedDomain", "A B C:absent D:saturated E=A F=B", "A B C D? F?", "A", "", "", "other copies"},
 
     {"DrainSkipsHostThatTheCopyWouldFill", "A B C:draining D:tight E", "A:large B C D?", "A", "+E"},
     {"DrainNamesMissingCapacity", "A B C:draining D:tight", "A:large B C D?", "A", "", "", "capacity for 10240 MiB"},
-    {"LocalityCountsTheCopysSize", "A B C D E:tight", "A:large B C D?", "E", ""},
+    {"LocalityCountsTheCopysSize", "A B C D E:tight F", "A:large B C D? F?", "E", ""},
     {"RepairPrefersGuestHostThatItFillsPastTheAdmissionLimit", "A B C:absent D E:tight", "A:large B C D?", "E", "+E"},
     {"RepairSkipsGuestHostThatIsAtTheAdmissionLimit", "A B C:absent D E:full", "A:large B C D?", "E", "+D"},
     {"RepairSkipsGuestHostThatItFillsPastTheRepairLimit", "A B C:absent D E:tight", "A:huge B C D?", "E", "+D"},
@@ -252,11 +255,11 @@ const std::vector<Scenario> kScenarios = {
     {"ReplacesStoreThatStaysMissing", "A B C:missing-long D", "A B C D?", "A", "+D"},
     {"ReplacesRetiringHostThatIsDown", "A B C:retiring:down D=B", "A B C", "", "+D"},
 
-    {"RequestNeedsNoStepWithASpare", "A B C:requested D E", "A B C D?", "A", ""},
+    {"RequestNeedsNoStepWithASpare", "A B C:requested D E F", "A B C D? E?", "A", ""},
     {"RequestAddsSpareInUsedDomain", "A B C:requested D=A", "A B C", "A", "?D"},
     {"RequestAddsSpareForOneThatIsDown", "A B C:requested D:down E", "A B C D?", "A", "?E"},
     {"MaintenanceKeepsItsSpare", "A B C:requested D=A", "A B C D?", "A", ""},
-    {"SpareInUsedDomainEndsWithTheMaintenance", "A B C D=A", "A B C D?", "A", "-D"},
+    {"MaintenanceKeepsAThirdMemberOfADomain", "A B C:requested D=A:granted E=A", "A B C D? E?", "A", ""},
     // W36.
     {"LostSpareEndsTheWaitForAGrantedHost", "A B C:down:granted D:failed E", "A B C D? E?", "A", "+E"},
     {"SpareThatIsBrieflyDownStartsNoRepair", "A B C:down:granted D:down E", "A B C D? E?", "A", ""},
@@ -312,7 +315,7 @@ TEST(PlannerTest, ChoosesTheLeastLoadedStoreAndPromotesASpareInItsOwn) {
 }
 
 TEST(PlannerTest, MovesOnlyAFarCopyAndKeepsThreeDomains) {
-  const Inputs inputs({.hosts = "A B C D E F=C G=B", .members = "A B C D?", .guest = "A"});
+  const Inputs inputs({.hosts = "A B C D E F=C G=B H", .members = "A B C D? H?", .guest = "A"});
   const auto move_copy = [&](uint64_t replica, const char* target) {
     const BalanceMove move{ReplicaId(replica), &inputs.hosts.get_host(target)};
     return describe_step(inputs.record, inputs.make_plan(move));
@@ -345,7 +348,7 @@ TEST(PlannerTest, StalledVolumeHasAStepIfSparesFillEveryTarget) {
 }
 
 TEST(PlannerTest, AvoidsHostThatOverflowed) {
-  Inputs inputs({.hosts = "A B C D E", .members = "A B C D?", .guest = "E"});
+  Inputs inputs({.hosts = "A B C D E F", .members = "A B C D? F?", .guest = "E"});
   inputs.history.overflowed_hosts = {"E"};
   EXPECT_FALSE(inputs.make_plan().has_step());
 }
@@ -353,7 +356,7 @@ TEST(PlannerTest, AvoidsHostThatOverflowed) {
 TEST(PlannerTest, InitialMembersAreEligibleAndInDistinctDomains) {
   const Inputs inputs({.hosts = "A:down B:draining C:failed D:full E=Z F G=F H I Z"});
   const auto members = plan_initial_members(inputs.hosts, &inputs.hosts.get_host("Z"));
-  EXPECT_EQ(describe_step({}, {.additions = *members}), "+Z +F +H ?I");
+  EXPECT_EQ(describe_step({}, {.additions = *members}), "+Z +F +H ?I ?E");
   EXPECT_THAT(plan_initial_members(inputs.hosts, &inputs.hosts.get_host("B")).status().ToString(),
               HasSubstr("host 'B' is draining"));
   EXPECT_THAT(plan_initial_members(Inputs({.hosts = "A B C=B"}).hosts, nullptr).status().ToString(),

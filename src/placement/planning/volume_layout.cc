@@ -91,8 +91,8 @@ void VolumeLayout::mark_replaced_members() {
   }
 }
 
-// Sorts the members from the most to the least valuable, and keeps the first three copies and the
-// first spare whose domains differ. The destination of a prepared migration comes last, so that it
+// Sorts the members from the most to the least valuable, and keeps the first three copies whose
+// domains differ, and two spares. The destination of a prepared migration comes last, so that it
 // displaces nothing before the switchover. A local copy is replaced only if its store lacks space.
 void VolumeLayout::select_kept_members() {
   const bool has_three_copies = count_members([](const MemberView& member) {
@@ -108,17 +108,29 @@ void VolumeLayout::select_kept_members() {
                       member.is_destination, member.is_replaced, !member.is_full(),
                       !member.is_complete, !member.is_reachable, member.host->load, member.id);
   });
-  int copy_count = 0;
-  bool has_spare = false;
-  for (MemberView& member : members_) {
-    const bool must_leave = member.host->is_draining && (!member.is_local || member.is_spare());
-    const bool is_needed = member.is_spare() ? !has_spare : copy_count < kCopyCount;
-    const bool is_domain_used = std::ranges::any_of(members_, [&](const MemberView& other) {
-      return other.is_kept && other.host->domain == member.host->domain;
-    });
-    member.is_kept = is_needed && !member.is_dead && !must_leave && !is_domain_used;
-    has_spare |= member.is_kept_spare();
-    copy_count += member.is_kept_copy() ? 1 : 0;
+  const auto keep_members = [this](int goal_count, int domain_limit, auto is_candidate) {
+    for (MemberView& member : members_) {
+      const bool must_leave = member.host->is_draining && (!member.is_local || member.is_spare());
+      if (member.is_kept || member.is_dead || must_leave || !is_candidate(member)) continue;
+      const int role_count = count_members([&](const MemberView& other) {
+        return other.is_kept && other.is_spare() == member.is_spare();
+      });
+      const int domain_count = count_members([&](const MemberView& other) {
+        return other.is_kept && other.host->domain == member.host->domain;
+      });
+      const bool is_host_used = std::ranges::any_of(members_, [&](const MemberView& other) {
+        return other.is_kept && other.host == member.host;
+      });
+      member.is_kept = role_count < goal_count && domain_count < domain_limit && !is_host_used;
+    }
+  };
+  keep_members(kCopyCount, 1, [](const MemberView& member) { return !member.is_spare(); });
+  for (const bool is_reachable : {true, false}) {
+    for (const int domain_limit : {1, 2}) {
+      keep_members(kSpareCount, domain_limit, [&](const MemberView& member) {
+        return member.is_spare() && member.is_reachable == is_reachable;
+      });
+    }
   }
 }
 

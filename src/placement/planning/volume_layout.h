@@ -10,8 +10,22 @@
 
 #include "placement/planning/copy_admission.h"
 #include "replication/record/ownership_state.h"
+#include "replication/record/witnesses.h"
 
 namespace remora::placement {
+
+inline constexpr int kSpareCount = kWitnessHostCount - kCopyCount;
+
+// The domains of a volume's members. The goal has at most two members in one domain, so the loss of
+// a domain leaves a copy of each write and a quorum of witnesses.
+struct DomainUsage {
+  DomainSet used;
+  DomainSet full;
+
+  void add_member(const HostView& host) {
+    if (!used.insert(host.domain).second) full.insert(host.domain);
+  }
+};
 
 // The inputs of a layout that depend on time.
 struct MemberHistory {
@@ -26,7 +40,6 @@ struct MemberHistory {
   std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
   std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
   std::set<ReplicaId> offline_spares;   // Out of service for some seconds, without a grant.
-  std::set<ReplicaId> slow_members;     // The owner has recently reported that they delay commits.
   uint64_t partial_removal_count = 0;   // Refused removals with counts_partial_copies, in a row.
 };
 

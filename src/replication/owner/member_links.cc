@@ -33,6 +33,10 @@ MemberMask MemberLinks::update(const proto::VolumeRecord& record, Revision revis
   for (const auto& link : links_) {
     host_masks_.push_back(select(
         [&](const MemberLink& other) { return other.member.host() == link->member.host(); }));
+    const std::string domain = host_.directory.get_host(link->member.host()).domain();
+    link->domain_members = select([&](const MemberLink& other) {
+      return !domain.empty() && host_.directory.get_host(other.member.host()).domain() == domain;
+    });
   }
   unannounced_members_ = select([](const MemberLink& link) { return link.listing_revision != 0; });
   return removed;
@@ -58,19 +62,6 @@ MemberLink* MemberLinks::find_link(ReplicaId id) const {
   const auto entry = std::ranges::find_if(
       links_, [&](const auto& link) { return link->address.replica_id == id; });
   return entry == links_.end() ? nullptr : entry->get();
-}
-
-bool MemberLinks::delays_commits(const MemberLink& link) const {
-  constexpr uint64_t kMinLatencyNs = 10ms / 1ns;
-  constexpr uint64_t kMinLatencyFactor = 4;
-  const Instant now = host_.loop.get_time();
-  const uint64_t latency_ns = link.append_latency.make_summary(now).recent_mean_ns();
-  const auto is_faster = [&](const MemberLink& other) {
-    const proto::LatencySummary latency = other.append_latency.make_summary(now);
-    return latency.has_recent_mean_ns() &&
-           kMinLatencyFactor * latency.recent_mean_ns() < latency_ns;
-  };
-  return latency_ns > kMinLatencyNs && std::popcount(select(is_faster)) >= kCopyCount - 1;
 }
 
 bool MemberLinks::is_within_append_window(uint64_t uncommitted_bytes) const {

@@ -50,6 +50,7 @@ struct MemberLink {
   bool is_streaming() const { return state == State::kStreaming; }
   bool is_spare() const { return member.role() == proto::ROLE_SPARE; }
   bool is_full() const { return member.role() == proto::ROLE_FULL; }
+  bool is_streaming_copy() const { return is_streaming() && !is_spare(); }
   bool is_counted() const { return !is_suspended && !member.is_excluded(); }
   bool is_accepting_writes() const { return state != State::kFailed && !is_nearly_full; }
 
@@ -57,6 +58,7 @@ struct MemberLink {
   ReplicaAddress address;
   std::shared_ptr<rpc::Channel> channel;
   MemberMask bit = 0;
+  MemberMask domain_members = 0;  // Those in its failure domain.
   bool is_local = false;
   bool is_suspended = false;  // A swap that removes or excludes the member may be applied.
   // Of the record that added the member, or ended its exclusion. Zero once it is announced.
@@ -90,8 +92,6 @@ class MemberLinks {
   // Returns whether three hosts keep space for more than `uncommitted_bytes`. Nearly full members
   // count only if the others are no quorum.
   bool is_within_append_window(uint64_t uncommitted_bytes) const;
-  // Returns whether `link` is so much slower than two other members that a spare would help.
-  bool delays_commits(const MemberLink& link) const;
 
   auto begin() const { return links_.begin(); }
   auto end() const { return links_.end(); }

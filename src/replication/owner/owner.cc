@@ -387,7 +387,6 @@ proto::OwnedVolumeReport Owner::make_report() const {
     member.set_replica_id(link->address.replica_id.value());
     member.set_is_accepting_writes(link->is_accepting_writes());
     member.set_is_complete(link->session.is_complete);
-    member.set_delays_commits(links_.delays_commits(*link));
     if (phase_ == Phase::kTakingOver && takeover_->is_awaited(*link)) {
       report.add_awaited_replica_ids(member.replica_id());
     }

@@ -1,5 +1,8 @@
 #include "replication/owner/write_stream.h"
 
+#include <bit>
+#include <functional>
+
 #include "base/check.h"
 
 namespace remora {
@@ -100,19 +103,35 @@ void WriteStream::forget_members(MemberMask members) {
 }
 
 void WriteStream::handle_link_change() {
-  is_member_missing_ = !links_.has_quorum(
-      [](const MemberLink& link) { return link.is_streaming() && !link.is_spare(); });
+  is_member_missing_ = !links_.has_quorum(std::mem_fn(&MemberLink::is_streaming_copy));
   for (const auto& link : links_) send_records(*link);
   advance_commit_point();
   if (!hedge_timer_.is_running() && commit_point_ < get_last_sequence()) schedule_hedge_check();
 }
 
+// A late or unannounced spare keeps receiving, but another one is selected beside it.
+MemberMask WriteStream::select_spares() const {
+  if (!is_member_missing_ && late_members_ == 0) return 0;
+  const MemberMask unreliable = late_members_ | links_.get_unannounced_members();
+  MemberMask quorum = ~unreliable & links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
+  MemberMask spares = 0;
+  for (const bool may_share_domain : {false, true}) {
+    for (const auto& link : links_) {
+      if (!link->is_streaming() || !link->is_spare()) continue;
+      if (links_.has_quorum(quorum)) return spares;
+      if (!may_share_domain && (link->domain_members & quorum) != 0) continue;
+      // Without a quorum that has space, no data is appended, but discards must still commit.
+      if (link->is_nearly_full && links_.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)))
+        continue;
+      spares |= link->bit;
+      quorum |= link->bit & ~unreliable;
+    }
+  }
+  return spares;
+}
+
 bool WriteStream::is_receiving(const MemberLink& link) const {
-  if (!link.is_streaming() || !link.is_spare()) return link.is_streaming();
-  // Without a quorum that has space, no data is appended, but discards must still commit.
-  return (is_member_missing_ || is_member_late_) &&
-         (!link.is_nearly_full ||
-          !links_.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)));
+  return link.is_streaming() && (!link.is_spare() || (select_spares() & link.bit) != 0);
 }
 
 void WriteStream::send_records(MemberLink& link) {
@@ -240,21 +259,27 @@ void WriteStream::start_hedge_timer() {
 
 void WriteStream::check_for_late_members() {
   const MemberMask answered = links_.select([&](const MemberLink& link) {
-    return link.is_streaming() && !link.is_spare() &&
+    return link.is_streaming() && link.is_counted() &&
            link.session.acknowledged_sequence >= hedge_check_sequence_;
   });
-  const MemberMask spares =
-      links_.select([](const MemberLink& link) { return link.is_streaming() && link.is_spare(); });
-  const bool is_late = !links_.has_quorum(answered);
+  const MemberMask copies = links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
+  const bool is_late = !links_.has_quorum(static_cast<MemberMask>(answered & copies));
   // If most members are slow, the cause is overload, to which hedging would add. A member is then
   // late only once it has stayed behind the others for a further delay.
-  const bool were_most_slow = std::exchange(are_most_slow_, !links_.has_quorum(answered | spares));
-  if (is_late && !is_member_missing_ && (are_most_slow_ || were_most_slow)) {
-    return start_hedge_timer();
-  }
-  is_member_late_ = is_late;
+  const bool were_most_slow =
+      std::exchange(are_most_slow_, std::popcount(answered) < kCopyCount - 1);
+  if (!links_.has_quorum(std::mem_fn(&MemberLink::is_streaming))) return;
+  if (is_late && (are_most_slow_ || were_most_slow)) return start_hedge_timer();
+  const MemberMask busy =
+      links_.select([](const MemberLink& link) { return link.session.unanswered_count != 0; });
+  const MemberMask previous_spares = select_spares();
+  late_members_ = is_late ? (copies | busy) & ~answered : 0;
   for (const auto& link : links_) send_records(*link);
-  if (hedge_check_sequence_ < get_last_sequence()) schedule_hedge_check();
+  const bool has_new_spare = (select_spares() & ~previous_spares) != 0;
+  if (hedge_check_sequence_ < get_last_sequence() ||
+      (has_new_spare && commit_point_ < get_last_sequence())) {
+    schedule_hedge_check();
+  }
 }
 
 std::optional<Buffer> find_block(const RecordHeader& header, const Buffer& data, BlockIndex block) {

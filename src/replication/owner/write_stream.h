@@ -75,6 +75,8 @@ class WriteStream {
   static_assert(sizeof(Batch) == 16, "a larger one would make its completion allocate");
 
   Entry& get_entry(Sequence sequence) { return entries_[sequence - first_sequence_]; }
+  // Returns the fewest spares that complete a quorum, preferably in other domains than its copies.
+  MemberMask select_spares() const;
   bool is_receiving(const MemberLink& link) const;
   void send_records(MemberLink& link);
   void send_batch(MemberLink& link);
@@ -101,8 +103,8 @@ class WriteStream {
   uint64_t uncommitted_bytes_ = 0;
 
   bool is_member_missing_ = false;
-  bool is_member_late_ = false;
-  bool are_most_slow_ = false;  // At the last check, the spares could not have completed a quorum.
+  MemberMask late_members_ = 0;  // At the last check. Empty if three copies had answered.
+  bool are_most_slow_ = false;   // At the last check, one spare could not have completed a quorum.
   Sequence hedge_check_sequence_;  // Members that have not acknowledged it at the check are late.
   Duration mean_commit_latency_ = 1ms;
   Timer hedge_timer_;

@@ -68,6 +68,13 @@ class WriteStreamTest : public testing::Test, private WriteStream::Listener {
     }
   }
 
+  void add_second_spare() {
+    proto::Member& member = *record.add_members() = record.members(3);
+    member.set_replica_id(5);
+    member.set_host("member4");
+    members.emplace_back(fabric, member.host());
+  }
+
   void start_stream() {
     links.update(record, 1);
     stream.start(Epoch(1), Sequence());
@@ -123,11 +130,48 @@ TEST_F(WriteStreamTest, UsesTheSpareOnlyWhileAMemberIsLate) {
   EXPECT_THAT(members[3].get_sequences(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(WriteStreamTest, UsesTheSecondSpareOnlyIfTheFirstIsLateToo) {
+  add_second_spare();
+  start_stream();
+  members[1].set_stalled(true);
+  EXPECT_EQ(append_records(1), 1);
+  EXPECT_EQ(append_records(1), 2);
+  members[3].set_stalled(true);
+  EXPECT_EQ(append_records(1), 3);
+  EXPECT_THAT(members[4].get_sequences(), ElementsAre(3));
+}
+
+TEST_F(WriteStreamTest, CommitsOnTheSecondSpareIfACopyAndTheFirstSpareStallTogether) {
+  add_second_spare();
+  start_stream();
+  members[1].set_stalled(true);
+  members[3].set_stalled(true);
+  EXPECT_EQ(append_records(1), 1);
+}
+
+TEST_F(WriteStreamTest, UsesOneSpareForEachFailedCopy) {
+  add_second_spare();
+  start_stream();
+  for (const uint64_t failure_count : {1, 2}) {
+    links.find_link(ReplicaId(failure_count))->state = MemberLink::State::kFailed;
+    stream.handle_link_change();
+    EXPECT_EQ(append_records(1), failure_count);
+  }
+  EXPECT_THAT(members[3].get_sequences(), ElementsAre(1, 2));
+  EXPECT_THAT(members[4].get_sequences(), ElementsAre(2));
+}
+
+TEST_F(WriteStreamTest, PrefersTheSpareOutsideTheDomainsOfTheAnsweringCopies) {
+  add_second_spare();
+  start_stream();
+  links.find_link(ReplicaId(4))->domain_members = links.find_link(ReplicaId(1))->bit;
+  members[1].set_stalled(true);
+  EXPECT_EQ(append_records(1), 1);
+  EXPECT_THAT(members[3].get_sequences(), IsEmpty());
+}
+
 TEST_F(WriteStreamTest, UsesASpareWithoutSpaceOnlyIfNoQuorumHasSpace) {
-  proto::Member& member = *record.add_members() = record.members(3);
-  member.set_replica_id(5);
-  member.set_host("member4");
-  members.emplace_back(fabric, member.host());
+  add_second_spare();
   start_stream();
   links.find_link(ReplicaId(1))->state = MemberLink::State::kFailed;
   links.find_link(ReplicaId(4))->is_nearly_full = true;
