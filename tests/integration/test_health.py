@@ -46,7 +46,7 @@ def test_host_without_etcd_is_reported_and_does_not_restart_under_its_guest(clus
         status = wait_until(lambda: cluster.run("status"), lambda status: status["health"] != "ok")
         assert get_subjects(status, "host_without_etcd") == ["host host0"]
         with pytest.raises(CommandError, match="cannot use etcd"):
-            cluster.run("host maintenance host0 --allow-attached")
+            cluster.run("host maintenance host0 --allow-attached --timeout 1")
         os.kill(cluster.get_processes()["host0"]["pid"], signal.SIGHUP)
         wait_until(lambda: "postponing the reload" in cluster.read_log("host0"))
         guest.write()
