@@ -64,14 +64,15 @@ run_package_stage() {
 
 run_qemu_stage() {
   scripts/build_guest.sh
-  run_pytest release tests/qemu
+  run_pytest release tests/qemu --ignore tests/qemu/test_upgraded_guests.py
 }
 
 run_upgrade_stage() {
   local commit=fafb015 # Release 0.4.1; see journal/release-commits.md.
   build_release "$commit"
   export REMORA_PREVIOUS_PROGRAM="$PWD/build/releases/$commit/build/release/remora"
-  run_pytest release tests/integration/test_upgrade.py
+  scripts/build_guest.sh
+  run_pytest release tests/{integration,qemu}/test_upgrade*.py
 }
 
 run_simulator_stage() {

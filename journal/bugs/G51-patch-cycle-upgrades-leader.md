@@ -17,3 +17,5 @@ check and the next request, and ends before the following check. `host maintenan
 The expected failure `CycleReleasesAGrantFromATermBetweenTwoVersionChecks` shows that. A fix needs a new field in the replies to both requests.
 
 **Test.** `test_patch_cycle_releases_the_host_whose_patch_upgrades_the_leader`.
+
+**Since [wire format 3](../wire-format-3.md),** no program of 0.4.0 joins a cluster, and the tests that ran one are deleted. A state file of 0.4.1 that lists such hosts still resumes.

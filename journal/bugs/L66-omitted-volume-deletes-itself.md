@@ -34,3 +34,5 @@ volume's deletion raises it.
 
 **Tests.** `test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume`, `DeletionMarkersDoNotDeleteAVolumeWithThreePossibleCopies`.
 `test_hosts_of_the_previous_release_keep_an_omitted_volume` is an expected failure for hosts of 0.4.0.
+
+**Since [wire format 3](../wire-format-3.md),** no program of 0.4.0 joins a cluster, and the tests that ran one are deleted.

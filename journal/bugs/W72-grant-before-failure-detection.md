@@ -29,3 +29,5 @@ Test: `test_hung_device_of_an_idle_copy_blocks_a_grant`.
 
 **Expected failures** with a host of 0.4.0: `test_copy_that_a_previous_owner_cannot_reach_blocks_a_grant` and
 `test_hung_device_of_an_idle_copy_on_a_previous_host_blocks_a_grant`.
+
+**Since [wire format 3](../wire-format-3.md),** no program of 0.4.0 joins a cluster, and the tests that ran one are deleted.

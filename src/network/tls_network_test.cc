@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "network/connection_errors.h"
 #include "network/socket_stream.h"
 #include "network/sockets.h"
 #include "os/temporary_directory.h"
@@ -39,6 +40,7 @@ struct Endpoint : StreamHandler {
   void handle_close(absl::Status reason) override {
     EXPECT_TRUE(close_reason.empty());
     close_reason = reason.ToString();
+    close_status = std::move(reason);
   }
 
   size_t message_bytes = 1;
@@ -46,6 +48,7 @@ struct Endpoint : StreamHandler {
   std::string input;
   int drain_count = 0;
   std::string close_reason;
+  absl::Status close_status;
   std::unique_ptr<Stream> stream;
 };
 
@@ -140,6 +143,7 @@ TEST_F(NetworkTest, SendsNothingToPeerWithWrongName) {
   client.attach_stream(client_network->connect(listener->get_address(), "other"));
   client.write_text("request");
   EXPECT_THAT(wait_for_close(client), HasSubstr(R"(names "server", but "other" was expected)"));
+  EXPECT_TRUE(has_reason(client.close_status, kCertificateRejected));
   wait_for_close(server);
   EXPECT_EQ(server.input, "");
 }
@@ -148,6 +152,7 @@ TEST_F(NetworkTest, RejectsServerOfAnotherCluster) {
   client_network = create_network(*reactor, TestAuthority().issue({.name = "client"})).value();
   client.attach_stream(client_network->connect(listener->get_address(), "server"));
   EXPECT_THAT(wait_for_close(client), HasSubstr("from another cluster"));
+  EXPECT_TRUE(has_reason(client.close_status, kCertificateRejected));
   EXPECT_EQ(server.stream, nullptr);
 }
 
@@ -159,6 +164,7 @@ TEST_F(NetworkTest, RejectsClientOfAnotherCluster) {
   client.attach_stream(client_network->connect(listener->get_address(), "server"));
   client.write_text("request");
   EXPECT_THAT(wait_for_close(client), HasSubstr("unknown ca"));
+  EXPECT_TRUE(has_reason(client.close_status, kCertificateRejected));
   EXPECT_EQ(server.stream, nullptr);
 }
 
@@ -166,6 +172,7 @@ TEST_F(NetworkTest, ReportsRefusedConnectionAndInvalidAddresses) {
   const std::string closed_address = std::exchange(listener, nullptr)->get_address();
   client.attach_stream(client_network->connect(closed_address, "server"));
   EXPECT_THAT(wait_for_close(client), HasSubstr(closed_address + ": Connection refused"));
+  EXPECT_TRUE(has_reason(client.close_status, kConnectionRefused));
   for (const char* address : {"", "127.0.0.1", "127.0.0.1:65536", "localhost:0", "[:0"}) {
     Endpoint endpoint;
     endpoint.attach_stream(client_network->connect(address, "server"));

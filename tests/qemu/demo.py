@@ -5,16 +5,16 @@ import argparse
 from tests.qemu.cluster_guest import ClusterGuest
 from tests.qemu.machine import FRONTENDS, is_kvm_usable, run_machines
 from tests.qemu.write_load import WriteLoad, verify_file_system
-from tests.support.cluster import GIB, run_cluster
+from tests.support.cluster import GIB, Cluster, run_cluster
 from tests.support.volume import Volume
 
 HOST_COUNT = 5
 
 
-def run_demo(frontend: str, migration_count: int) -> None:
-    print(f"Starting {HOST_COUNT} hosts, and a guest on host0 with ext4 over {frontend}, "
+def run_demo(cluster: Cluster, frontend: str, migration_count: int) -> None:
+    print(f"Starting a guest on host0 with ext4 over {frontend}, "
           f"under {'KVM' if is_kvm_usable() else 'software emulation'}.")
-    with run_cluster(f"--nodes {HOST_COUNT}") as cluster, run_machines() as machines:
+    with run_machines() as machines:
         volume = Volume(cluster, "demo", GIB)
         guest = ClusterGuest(machines, [volume], frontend, "host0")
         load = WriteLoad(guest.machine)
@@ -42,7 +42,9 @@ def main() -> None:
     parser.add_argument("--frontend", choices=FRONTENDS, default="vhost-user")
     parser.add_argument("--migrations", type=int, default=10, metavar="COUNT")
     arguments = parser.parse_args()
-    run_demo(arguments.frontend, arguments.migrations)
+    print(f"Starting {HOST_COUNT} hosts.")
+    with run_cluster(f"--nodes {HOST_COUNT}") as cluster:
+        run_demo(cluster, arguments.frontend, arguments.migrations)
 
 
 if __name__ == "__main__":

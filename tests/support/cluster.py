@@ -155,18 +155,29 @@ class Cluster:
                                    and processes[name]["state"] == "stopped")
 
 
+def install_program(program: Path, directory: Path) -> Path:
+    """Copies `program` and its daemon without changing the files of running processes."""
+    for source in (program, program.with_name("remorad")):
+        (directory / source.name).unlink(missing_ok=True)
+        shutil.copy(source, directory)
+    return directory / program.name
+
+
 @contextmanager
-def run_cluster(options: str, user: str | None = None) -> Iterator[Cluster]:
-    """Runs `dev up OPTIONS`. At the end, deletes the cluster and fails if a daemon crashed."""
+def run_cluster(options: str, user: str | None = None,
+                program: Path | None = None) -> Iterator[Cluster]:
+    """Runs `dev up OPTIONS`. At the end, deletes the cluster and fails if a daemon crashed.
+
+    `program` is installed in the parent of the cluster's directory.
+    """
     with tempfile.TemporaryDirectory(prefix="remora-test-") as directory:
         cluster_directory = Path(directory, "cluster")
-        if user is None:
+        if user is None and program is None:
             cluster = Cluster(cluster_directory)
         else:
-            # The build directory may be closed to that user.
-            shutil.chown(directory, user)
-            shutil.copy(BUILD_DIRECTORY / "remorad", directory)
-            program = Path(shutil.copy(BUILD_DIRECTORY / "remora", directory))
+            if user is not None:  # The build directory may be closed to that user.
+                shutil.chown(directory, user)
+            program = install_program(program or BUILD_DIRECTORY / "remora", Path(directory))
             cluster = Cluster(cluster_directory, program, user)
         cluster.start(options)
         try:

@@ -24,10 +24,12 @@ HOST_OPTIONS = "--capacity 256MiB --thin"
 class Deployment:
     """Runs the daemons as the systemd units do. Each has a machine of its own, with its name."""
 
+    program = BUILD_DIRECTORY / "remora"
+
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.host_user = getpass.getuser()  # Only root can select another one.
-        self.administrator = Cluster(directory / "administrator")
+        self.administrator = Cluster(directory / "administrator", self.program)
         self.host_addresses: dict[str, str] = {}  # Of hosts that do not use IP_ADDRESS.
         self._commands: dict[str, list[str | Path]] = {}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -53,7 +55,7 @@ class Deployment:
         raise RuntimeError("no port from 20000 to 21999 is free")
 
     def get_machine(self, name: str) -> Cluster:
-        return Cluster(self.directory / name / "etc")
+        return Cluster(self.directory / name / "etc", self.program)
 
     def issue(self, subject: str) -> Path:
         output_directory = Path(tempfile.mkdtemp(prefix="credentials-", dir=self.directory))
@@ -86,7 +88,7 @@ class Deployment:
     def add_placement(self, name: str, address: str, options: str = "") -> None:
         path = self.join(name, "placement", self.issue("placement"),
                          f"--address {address} {options}")
-        self.start(name, [BUILD_DIRECTORY / "remora", "placement", "--config", path])
+        self.start(name, [self.program, "placement", "--config", path])
 
     def get_host_options(self, name: str) -> str:
         root = self.directory / name
@@ -107,7 +109,7 @@ class Deployment:
             prefix = ["setpriv", f"--reuid={self.host_user}", "--clear-groups",
                       f"--regid={pwd.getpwnam(self.host_user).pw_gid}",
                       "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
-        self.start(name, [*prefix, BUILD_DIRECTORY / "remora", "node", "--config", path])
+        self.start(name, [*prefix, self.program, "node", "--config", path])
 
     def add_host(self, name: str, options: str = "") -> None:
         self.start_host(name, options)

@@ -1,0 +1,20 @@
+"""Clusters that start with the previous release. See "Upgrade test" in CONTRIBUTING.md."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import BUILD_DIRECTORY, Cluster, install_program
+
+
+def get_previous_program() -> Path:
+    """Skips the calling test if REMORA_PREVIOUS_PROGRAM is not set."""
+    if "REMORA_PREVIOUS_PROGRAM" not in os.environ:
+        pytest.skip("the `upgrade` stage builds the previous release")
+    return Path(os.environ["REMORA_PREVIOUS_PROGRAM"]).resolve()
+
+
+def install_current_program(cluster: Cluster) -> None:
+    """Commands use it at once, and each daemon from its next start."""
+    install_program(BUILD_DIRECTORY / "remora", cluster.directory.parent)
