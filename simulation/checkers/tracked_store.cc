@@ -174,13 +174,23 @@ Replica& TrackedStore::create_replica(const ReplicaInfo& info, Epoch promised_ep
   return track_replica(store_.create_replica(info, promised_epoch));
 }
 
-void TrackedStore::delete_replica(ReplicaId id, int64_t revision, Replica::Completion done) {
+void TrackedStore::untrack_replica(ReplicaId id) {
   if (const auto node = replicas_.extract(id)) {
     spdlog::trace("replica={:016x} is deleted", id);
     monitor_.get_volume(node.mapped()->get_info().volume_id)
         .durability.drop_through(id, Sequence(std::numeric_limits<uint64_t>::max()));
   }
+}
+
+void TrackedStore::delete_replica(ReplicaId id, int64_t revision, Replica::Completion done) {
+  untrack_replica(id);
   store_.delete_replica(id, revision, std::move(done));
+}
+
+Replica& TrackedStore::rename_replica(ReplicaId id, ReplicaId new_id, int64_t revision) {
+  untrack_replica(id);
+  spdlog::trace("replica={:016x} takes over the data of replica={:016x}", new_id, id);
+  return track_replica(store_.rename_replica(id, new_id, revision));
 }
 
 Replica& TrackedStore::track_replica(Replica& replica) {

@@ -34,6 +34,7 @@ class TrackedStore final : public Store {
   Replica* find_replica(ReplicaId id) override;
   Replica& create_replica(const ReplicaInfo& info, Epoch promised_epoch) override;
   void delete_replica(ReplicaId id, int64_t revision, Replica::Completion done) override;
+  Replica& rename_replica(ReplicaId id, ReplicaId new_id, int64_t revision) override;
   std::vector<DeletedReplica> get_deleted_replicas() const override {
     return store_.get_deleted_replicas();
   }
@@ -44,6 +45,7 @@ class TrackedStore final : public Store {
   class TrackedReplica;
 
   Replica& track_replica(Replica& replica);
+  void untrack_replica(ReplicaId id);
 
   Process& process_;
   Store& store_;

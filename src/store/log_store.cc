@@ -110,6 +110,13 @@ class LogStore final : public Store {
     parts_->log.wait_until_durable(parts_->log.get_end_position(), 0, std::move(done));
   }
 
+  Replica& rename_replica(ReplicaId id, ReplicaId new_id, int64_t revision) override {
+    REMORA_CHECK(replicas_.contains(id) && !replicas_.contains(new_id));
+    std::unique_ptr<LogReplica> replica = std::move(replicas_.extract(id).mapped());
+    parts_->mutations.record(replica->get_state(), RenameEntry{new_id, revision});
+    return *(replicas_[new_id] = std::move(replica));
+  }
+
   std::vector<DeletedReplica> get_deleted_replicas() const override {
     return parts_->deletions.get_markers();
   }

@@ -155,6 +155,28 @@ TEST_F(LogStoreTest, DeletionMarkersSurviveReplayAndCheckpoints) {
   }
 }
 
+TEST_F(LogStoreTest, RenamedReplicaKeepsItsDataAndLeavesAMarker) {
+  constexpr ReplicaId kNewId(9);
+  ASSERT_EQ(write(0, 8), IoError::kNone);
+  get_replica().mark_promoted();
+  get_replica().set_label("label");
+  scheduler.run_for(20s);
+  ASSERT_EQ(write(8, 8), IoError::kNone);
+  ASSERT_EQ(flush(store->rename_replica(kReplicaId, kNewId, 42)), IoError::kNone);
+  const std::vector<DeletedReplica> expected_markers{{kReplicaId, VolumeId(1), 42}};
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    EXPECT_EQ(store->get_deleted_replicas(), expected_markers);
+    ASSERT_EQ(store->get_replicas(), std::vector{store->find_replica(kNewId)});
+    Replica& replica = *store->find_replica(kNewId);
+    EXPECT_EQ(replica.get_info().id, kNewId);
+    EXPECT_FALSE(replica.is_promoted());
+    EXPECT_EQ(replica.get_label(), "label");
+    EXPECT_EQ(replica.get_coverage().get_complete_through(), Sequence(2));
+    EXPECT_EQ(list(replica).size(), 2);
+    restart();
+  }
+}
+
 TEST_F(LogStoreTest, RecreatedReplicaHasNoneOfDeletedReplicasData) {
   ASSERT_EQ(write(0, 8), IoError::kNone);
   scheduler.run_for(20s);

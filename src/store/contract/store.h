@@ -290,6 +290,9 @@ class Store {
   // the replica did not exist. Works on a full store. If it existed, a marker with `revision`
   // becomes durable with the deletion, and is kept for the life of the store.
   virtual void delete_replica(ReplicaId id, int64_t revision, Replica::Completion done) = 0;
+  // Gives the existing replica `id` the unused `new_id`, and clears is_promoted(). The same
+  // mutation leaves a marker for `id`, as delete_replica() does. Invalidates the replica's pointer.
+  virtual Replica& rename_replica(ReplicaId id, ReplicaId new_id, int64_t revision) = 0;
   virtual std::vector<DeletedReplica> get_deleted_replicas() const = 0;  // By ascending id.
 };
 

@@ -109,12 +109,16 @@ struct SnapshotSetEntry {
   uint32_t first_index = 0;
   std::array<Sequence, kPartSize> part{};
 };
+struct RenameEntry {
+  ReplicaId new_id;
+  int64_t revision = 0;  // Of the previous id's deletion marker.
+};
 
 // The index of an alternative is its type on disk: only append to this list.
 using LogEntry =
     std::variant<CreateEntry, DeleteEntry, PromiseEntry, Release, PromoteEntry, CommitEntry,
                  EndEpochEntry, TrimEntry, AppendEntry, FillRunEntry, FillCoverageEntry,
-                 FillSyncedEntry, GrowEntry, LabelEntry, SnapshotSetEntry>;
+                 FillSyncedEntry, GrowEntry, LabelEntry, SnapshotSetEntry, RenameEntry>;
 
 // One mutation of one replica. On disk: a prefix, the entry, and a checksum per data block.
 struct LogRecord {

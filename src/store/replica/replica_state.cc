@@ -118,7 +118,8 @@ void ReplicaState::apply(const LogRecord& record) {
           },
           [](const FillSyncedEntry&) {}, [&](const GrowEntry& entry) { grow(entry.chunk_count); },
           [&](const LabelEntry& entry) { add_label_part(entry); },
-          [&](const SnapshotSetEntry& entry) { add_snapshot_set_part(entry); }},
+          [&](const SnapshotSetEntry& entry) { add_snapshot_set_part(entry); },
+          [&](const RenameEntry& entry) { rename_replica(entry); }},
       record.entry);
 }
 
@@ -246,6 +247,12 @@ void ReplicaState::add_snapshot_set_part(const SnapshotSetEntry& entry) {
   if (!snapshots_.apply_entry(entry)) return;
   damage_.apply_deletions(get_snapshots());
   context_.trigger.note_reclaimable_space();
+}
+
+void ReplicaState::rename_replica(const RenameEntry& entry) {
+  context_.deletions.add_marker({info_.id, info_.volume_id, entry.revision});
+  info_.id = entry.new_id;
+  is_promoted_ = false;
 }
 
 void ReplicaState::mark_deleted(int64_t revision) {

@@ -132,6 +132,7 @@ class ReplicaState {
   // Returns the factor by which retained versions multiply the work of dropping an average page.
   uint64_t estimate_versions_per_block() const;
   void update_unswept_keys();
+  void rename_replica(const RenameEntry& entry);
   void mark_deleted(int64_t revision);
   // `address` is zero for zeros.
   void write_run(BlockIndex first_block, uint64_t block_count, Sequence version, Address address,
