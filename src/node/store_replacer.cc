@@ -122,9 +122,8 @@ void StoreReplacer::check_replicas(const DefectiveStore& store, Redundancy requi
       replicas.push_back(replica);
     }
   }
-  check_replicas_are_redundant(
-      host_.key_values, host_.host_name, std::move(replicas), store.commit_points, required,
-      lifetime_.guard(make_inspection_probe(host_.channels)), lifetime_.guard(std::move(done)));
+  check_replicas_are_redundant(host_, lifetime_, std::move(replicas), store.commit_points, required,
+                               std::move(done));
 }
 
 absl::StatusOr<std::vector<DefectiveStore>> StoreReplacer::find_stores(

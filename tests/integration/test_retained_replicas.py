@@ -11,7 +11,6 @@ from tests.integration.test_partial_recovery import list_member_hosts
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import Guest, create_filled_guest, run_tool
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -23,6 +22,11 @@ def is_cluster_healthy(cluster):
     with suppress(CommandError):
         return cluster.run("status")["health"] == "ok"
     return False
+
+
+def is_removed_replica_kept(cluster, host):
+    return ("its removed replica stays" in cluster.run_as_text("status")
+            or "reusing removed replica" in cluster.read_log(host))
 
 
 @pytest.fixture
@@ -63,7 +67,7 @@ def test_removal_that_etcd_applies_late_keeps_the_last_two_copies(cluster, firew
     # On a slow machine, the removal may expire before it reaches etcd.
     if drained_host in list_member_hosts(volume, "full"):
         pytest.skip("etcd did not apply the removal")
-    wait_until(lambda: "its removed replica stays" in cluster.run_as_text("status"))
+    wait_until(lambda: is_removed_replica_kept(cluster, drained_host))
     kill_hosts(cluster, *set(cluster.get_host_names())
                - {drained_host, other_host, destination_host})
     run_incomplete_salvage(volume, f"--output {tmp_path}/db.raw")
@@ -90,7 +94,7 @@ def test_late_tombstone_keeps_the_last_two_copies(cluster, firewall, tmp_path, s
                    description="the removal")
         # Without a target, no repair can complete before the tombstone arrives.
         kill_hosts(cluster, *set(cluster.get_host_names()) - {"host0", drained_host})
-    wait_until(lambda: "its removed replica stays" in cluster.run_as_text("status")
+    wait_until(lambda: is_removed_replica_kept(cluster, drained_host)
                or "deleting replica" in cluster.read_log(drained_host))
     assert "deleting replica" not in cluster.read_log(drained_host)
     kill_hosts(cluster, "host0")
@@ -100,41 +104,41 @@ def test_late_tombstone_keeps_the_last_two_copies(cluster, firewall, tmp_path, s
     cluster.wait_until_empty(drained_host)
 
 
+def replace_remote_member(volume):
+    """Returns the killed host, which keeps its replica, and the other remote member's host."""
+    volume.wait_until_converged()
+    killed_host, other_host = volume.get_remote_hosts()
+    volume.cluster.kill(killed_host)
+    volume.wait_until_converged(excluded_host=killed_host)
+    return killed_host, other_host
+
+
 def create_outdated_removed_replica(cluster, size_bytes):
-    """Fills a volume, and replaces one member after half of `size_bytes`. Returns the volume, that
+    """Fills a volume, and replaces one member after half of `size_bytes`. Returns the guest, that
     member's host, and the host of another member. Both hosts are down."""
     guest = Guest(Volume(cluster, "db", size_bytes))
     guest.write(0, size_bytes // 2)
-    guest.volume.wait_until_converged()
-    returning_host, lost_host = guest.volume.get_remote_hosts()
-    cluster.kill(returning_host)
-    guest.volume.wait_until_converged(excluded_host=returning_host)
+    returning_host, lost_host = replace_remote_member(guest.volume)
     guest.write(size_bytes // 2, size_bytes // 2)
+    guest.write(0, MIB)
+    guest.handle.trim(8 * MIB, 2 * MIB)
+    guest.expected[2 * MIB:10 * MIB] = bytes(8 * MIB)
     cluster.kill(lost_host)
-    return guest.volume, returning_host, lost_host
+    return guest, returning_host, lost_host
 
 
-@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="512MiB")
-def test_retained_replica_yields_its_space_to_the_repair(cluster):
-    volume, returning_host, lost_host = create_outdated_removed_replica(cluster, 320 * MIB)
+@pytest.mark.parametrize("size_mib", [
+    pytest.param(144, marks=pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")),
+    pytest.param(320, marks=pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="512MiB"))])
+def test_repair_reuses_an_outdated_retained_replica(cluster, size_mib):
+    """The store has no space for a second copy."""
+    guest, returning_host, lost_host = create_outdated_removed_replica(cluster, size_mib * MIB)
     cluster.restart(returning_host)
-    volume.wait_until_converged(excluded_host=lost_host)
-
-
-@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
-def test_retained_replica_is_not_deleted_before_the_repair_ends(cluster):
-    def count_complete_copies():
-        return sum(member["is_reachable"] and member["completeness"] == 1
-                   for member in volume.get_status()["members"])
-
-    volume, returning_host, _ = create_outdated_removed_replica(cluster, 144 * MIB)
-    cluster.run("copies limit --host-rate 1MiB")  # The repair then outlasts the test.
-    cluster.restart(returning_host)
-    wait_until(lambda: "deleting replica" in cluster.read_log(returning_host),
-               description=f"{returning_host} to delete its removed replica")
-    copy_count = count_complete_copies()
-    with expect_bug("L46"):
-        assert copy_count >= 3
+    guest.volume.wait_until_converged(excluded_host=lost_host)
+    assert "deleting replica" not in cluster.read_log(returning_host)
+    assert guest.volume.get_member(returning_host)["filled_bytes"] <= (size_mib // 2 + 1) * MIB
+    guest.connect(guest.volume.migrate(returning_host))
+    guest.check_content()
 
 
 @pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
@@ -142,43 +146,34 @@ def test_sparse_replica_is_retained_while_another_member_is_down(cluster):
     guest = Guest(Volume(cluster, "db", 256 * MIB))
     for offset in range(0, 256 * MIB, 4 * MIB):
         guest.write(offset)
-    guest.volume.wait_until_converged()
-    returning_host, lost_host = guest.volume.get_remote_hosts()
-    cluster.kill(returning_host)
-    guest.volume.wait_until_converged(excluded_host=returning_host)
+    returning_host, lost_host = replace_remote_member(guest.volume)
     cluster.kill("placement", lost_host)
     cluster.restart(returning_host)
     time.sleep(3 * REPORT_VALIDITY_S)  # Covers two checks of the replica.
     assert "deleting replica" not in cluster.read_log(returning_host)
 
 
-def block_repair_with_retained_replica(cluster):
-    """Returns the volume, the host that retains its replica, and the member's host that is down."""
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
+def test_idle_volume_is_repaired_on_the_host_of_its_retained_replica(cluster):
     volume = create_filled_guest(cluster, 125 * MIB).volume
-    volume.wait_until_converged()
-    returning_host, lost_host = volume.get_remote_hosts()
-    cluster.kill(returning_host)
-    volume.wait_until_converged(excluded_host=returning_host)
+    returning_host, lost_host = replace_remote_member(volume)
     cluster.kill(lost_host)
     cluster.restart(returning_host)
-    return volume, returning_host, lost_host
+    volume.wait_until_converged(excluded_host=lost_host)
+    assert volume.get_member(returning_host)["filled_bytes"] == 0
 
 
 @pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
-def test_status_names_the_retained_replica_that_blocks_a_repair(cluster):
-    """G62"""
-    volume, returning_host, lost_host = block_repair_with_retained_replica(cluster)
+def test_status_names_a_retained_replica_from_before_a_recovery_that_blocks_a_repair(cluster):
+    volume = create_filled_guest(cluster, 125 * MIB).volume
+    returning_host, lost_host = replace_remote_member(volume)
+    cluster.run(f"metadata recover --lost {returning_host}")
+    volume.wait_until_converged()
+    cluster.kill(lost_host)
+    cluster.restart(returning_host)
     expected_reason = f"{returning_host} retains a removed replica of 125 MiB"
     wait_until(lambda: expected_reason in cluster.run_as_text("status"), description="the reason")
     assert expected_reason in volume.get_status()["wait_reason"]
     cluster.restart(lost_host)
     volume.wait_until_converged()
     wait_until(lambda: "deleting replica" in cluster.read_log(returning_host))
-
-
-@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
-def test_idle_volume_is_repaired_on_the_host_of_its_retained_replica(cluster):
-    volume, returning_host, _ = block_repair_with_retained_replica(cluster)
-    with expect_bug("G62", TimeoutError):
-        wait_until(lambda: returning_host in volume.get_status()["replica_hosts"],
-                   description="the repair", timeout_s=15)

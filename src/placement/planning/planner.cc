@@ -19,6 +19,14 @@ bool accepts_copy(const VolumeLayout& layout, const HostView& host) {
          !layout.get_history().failing_hosts.contains(host.name);
 }
 
+const StoreView* choose_new_member_store(const VolumeLayout& layout, const HostView& host,
+                                         uint64_t max_percent) {
+  const uint64_t copy_bytes = layout.get_copy_bytes();
+  const StoreView* store =
+      host.find_reusing_store(VolumeId(layout.get_record().id()), copy_bytes, max_percent);
+  return store != nullptr ? store : host.choose_store(copy_bytes, max_percent);
+}
+
 class Planner {
  public:
   Planner(const VolumeLayout& layout, const HostTable& hosts, const CopyAdmission& admission)
@@ -146,7 +154,7 @@ class Planner {
 
   // Prefers a store in which the spare could be promoted.
   void add_spare(const HostView& host) {
-    const StoreView* store = host.choose_store(layout_.get_copy_bytes());
+    const StoreView* store = choose_new_member_store(layout_, host, max_percent_);
     if (store == nullptr) store = host.choose_store(0);
     if (store == nullptr) store = host.choose_emergency_store();
     plan_.additions.push_back({&host, store->id, proto::ROLE_SPARE});
@@ -427,11 +435,12 @@ const StoreView* choose_copy_store(const VolumeLayout& layout, const HostView& h
                                    uint64_t max_percent) {
   if (!accepts_copy(layout, host)) return nullptr;
   const MemberView* member = layout.find_member_on(host);
-  if (member == nullptr) return host.choose_store(layout.get_copy_bytes(), max_percent);
+  if (member == nullptr) return choose_new_member_store(layout, host, max_percent);
   if (!member->is_spare() || member->is_dead) return nullptr;
   const StoreView* store = host.find_store(*member->entry);
-  const uint64_t added_bytes = layout.get_copy_bytes() - member->live_bytes;
-  return host.admits_bytes(*store, added_bytes, max_percent) ? store : nullptr;
+  return host.admits_copy(*store, layout.get_copy_bytes(), member->live_bytes, max_percent)
+             ? store
+             : nullptr;
 }
 
 Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,

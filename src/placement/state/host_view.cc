@@ -97,6 +97,13 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
   };
   if (std::ranges::any_of(reported_replicas, has_fill_progress)) fill_time = time;
   replicas = std::move(reported_replicas);
+  reusable_replicas.clear();
+  for (const proto::RetainedReplica& retained : report.retained_replicas()) {
+    if (!retained.is_reusable()) continue;
+    reusable_replicas[VolumeId(retained.volume_id())] = {
+        StoreId(retained.member().store_id()),
+        get_replica_bytes(ReplicaId(retained.member().replica_id()))};
+  }
   for (StoreView& store : stores) {
     const proto::StoreReport& reported =
         *std::ranges::find(report.stores(), store.id.value(), &proto::StoreReport::id);
@@ -200,6 +207,23 @@ bool HostView::admits_bytes(const StoreView& store, uint64_t added_bytes,
          bytes + added_bytes <= store.copy_limit_bytes &&
          bytes * 100 < store.capacity_bytes * kAdmissionPercent &&
          (bytes + added_bytes) * 100 <= store.capacity_bytes * max_percent;
+}
+
+bool HostView::admits_copy(const StoreView& store, uint64_t copy_bytes, uint64_t present_bytes,
+                           uint64_t max_percent) const {
+  StoreView remainder = store;
+  remainder.live_bytes -= std::min({store.live_bytes, present_bytes, copy_bytes});
+  return admits_bytes(remainder, copy_bytes, max_percent);
+}
+
+const StoreView* HostView::find_reusing_store(VolumeId volume, uint64_t copy_bytes,
+                                              uint64_t max_percent) const {
+  const auto replica = reusable_replicas.find(volume);
+  if (replica == reusable_replicas.end()) return nullptr;
+  const auto store = std::ranges::find(stores, replica->second.store, &StoreView::id);
+  const bool is_admitted = store != stores.end() &&
+                           admits_copy(*store, copy_bytes, replica->second.live_bytes, max_percent);
+  return is_admitted ? &*store : nullptr;
 }
 
 const StoreView* HostView::choose_store(uint64_t added_bytes, uint64_t max_percent) const {

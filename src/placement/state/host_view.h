@@ -53,6 +53,12 @@ struct ReplicaView {
   uint64_t filled_bytes = 0;  // Written by fills in the host's current boot.
 };
 
+// A removed replica whose data a new member of its volume in `store` would take over.
+struct ReusableReplica {
+  StoreId store;
+  uint64_t live_bytes = 0;
+};
+
 // What the volume records place on one store.
 struct StoreAllocation {
   uint64_t provisioned_bytes = 0;  // Sum of the volume sizes of its full and incoming members.
@@ -84,9 +90,10 @@ struct HostView {
   Instant maintenance_end_time = Instant::min();  // The replacement delay starts anew there.
   Instant report_time = Instant::min();           // When the last answered poll was sent.
   Instant fill_time = Instant::min();  // Of the last report that showed a fill's progress.
-  // These two keep the last report's values while the host is down.
+  // These three keep the last report's values while the host is down.
   std::vector<StoreView> stores;
   std::vector<ReplicaView> replicas;  // By ascending id.
+  std::map<VolumeId, ReusableReplica> reusable_replicas;
   std::map<StoreId, StoreAllocation> allocations;
   int spare_count = 0;
   std::map<VolumeId, Reservation> reservations;
@@ -138,6 +145,12 @@ struct HostView {
   // True if `store` is in service, below kAdmissionPercent, and at most `max_percent` full with
   // `added_bytes`. Copies in flight count.
   bool admits_bytes(const StoreView& store, uint64_t added_bytes, uint64_t max_percent) const;
+  // The same for a copy of `copy_bytes`, of which the store already holds `present_bytes`.
+  bool admits_copy(const StoreView& store, uint64_t copy_bytes, uint64_t present_bytes,
+                   uint64_t max_percent) const;
+  // Returns the store with a reusable replica of `volume` if it admits the copy, or null.
+  const StoreView* find_reusing_store(VolumeId volume, uint64_t copy_bytes,
+                                      uint64_t max_percent) const;
   // Returns the least loaded store that admits `added_bytes`, or null.
   const StoreView* choose_store(uint64_t added_bytes,
                                 uint64_t max_percent = kAdmissionPercent) const;

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/encoding.h"
 #include "metadata/generation.h"
+#include "metadata/keys.h"
+#include "metadata/read_transaction.h"
 #include "replication/protocol/volume_markers.h"
 #include "replication/record/stored_record.h"
 #include "rpc/peer_errors.h"
@@ -23,7 +26,7 @@ MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rat
     : host_(host),
       store_id_(store.get_watermark().store_id),
       context_{host, store, {host.loop, copy_rates}, continuity},
-      orphans_(host, store, std::bind_front(&MemberService::delete_member, this)) {
+      orphans_(host, std::bind_front(&MemberService::delete_member, this)) {
   context_.record_acknowledgement();
   discard_unfinished_volume_markers(store);
   for (Replica* replica : store.get_replicas()) {
@@ -208,9 +211,8 @@ void MemberService::start_creation(const ReplicaAddress& address, StatusCallback
   metadata::read_volume(
       host_.key_values, address.volume_id,
       creation.lifetime.guard([this, address](absl::StatusOr<metadata::VersionedVolume> volume) {
-        if (!volume.ok() || volume->record.opened_epoch() != 0) {
-          return finish_creation(address, volume);
-        }
+        if (!volume.ok()) return finish_creation(address, volume);
+        if (volume->record.opened_epoch() != 0) return read_tombstones(address, *volume);
         // No store would show that etcd has lost this volume, or to which cluster it belongs.
         host_.renew_store_label(
             store_id_, creations_.at(address.replica_id)
@@ -222,16 +224,36 @@ void MemberService::start_creation(const ReplicaAddress& address, StatusCallback
       }));
 }
 
+// The watch may not have delivered them yet.
+void MemberService::read_tombstones(const ReplicaAddress& address,
+                                    const metadata::VersionedVolume& volume) {
+  std::vector<std::string> keys;
+  for (const auto& [id, member] : members_) {
+    if (member->get_info().volume_id == address.volume_id)
+      keys.push_back(metadata::get_tombstone_key(host_.host_name, id));
+  }
+  if (keys.empty()) return finish_creation(address, volume);
+  const auto handle_result = [=, this](const absl::StatusOr<TransactionResult>& result) {
+    if (!result.ok()) return finish_creation(address, result.status());
+    finish_creation(address, volume, result->current);
+  };
+  host_.key_values.execute(metadata::make_read_transaction(keys),
+                           creations_.at(address.replica_id).lifetime.guard(handle_result));
+}
+
 void MemberService::finish_creation(const ReplicaAddress& address,
-                                    const absl::StatusOr<metadata::VersionedVolume>& volume) {
+                                    const absl::StatusOr<metadata::VersionedVolume>& volume,
+                                    std::span<const KeyValue> tombstones) {
   std::vector<StatusCallback> waiters = std::move(creations_.at(address.replica_id).waiters);
   creations_.erase(address.replica_id);
-  const absl::Status status = volume.ok() ? create_member(address, *volume) : volume.status();
+  const absl::Status status =
+      volume.ok() ? create_member(address, *volume, tombstones) : volume.status();
   for (StatusCallback& done : waiters) done(status);
 }
 
 absl::Status MemberService::create_member(const ReplicaAddress& address,
-                                          const metadata::VersionedVolume& volume) {
+                                          const metadata::VersionedVolume& volume,
+                                          std::span<const KeyValue> tombstones) {
   const proto::VolumeRecord& record = volume.record;
   const ReplicaId id = address.replica_id;
   if (absl::Status health = context_.store.get_health(); !health.ok()) {
@@ -253,20 +275,52 @@ absl::Status MemberService::create_member(const ReplicaAddress& address,
     }
     return absl::FailedPreconditionError(cause);
   }
-  spdlog::info("volume {}: creating replica {:016x}", record.name(), id);
-  Replica& replica = context_.store.create_replica(
-      {id, VolumeId(record.id()), get_chunk_count(record.size_bytes())}, Epoch(record.epoch()));
+  if (!reuse_removed_replica(id, volume, tombstones)) {
+    spdlog::info("volume {}: creating replica {:016x}", record.name(), id);
+    context_.store.create_replica({id, VolumeId(record.id()), get_chunk_count(record.size_bytes())},
+                                  Epoch(record.epoch()));
+  }
+  Replica& replica = *context_.store.find_replica(id);
   store_record(replica, record, volume.revision);
   members_[id] =
       std::make_unique<Member>(context_, replica, entry->boot_count() != host_.boot_count);
   return absl::OkStatus();
 }
 
+// A removed replica may be the third copy of its blocks, and may occupy the space that the new
+// member needs. As that member it keeps them, and a fill adds only the later writes.
+bool MemberService::reuse_removed_replica(ReplicaId new_id, const metadata::VersionedVolume& volume,
+                                          std::span<const KeyValue> tombstones) {
+  for (const KeyValue& entry : tombstones) {
+    const auto tombstone = metadata::decode_value<proto::Tombstone>(entry);
+    const ReplicaId id(metadata::parse_trailing_id(entry.key).value_or(0));
+    if (!tombstone.ok() || !members_.contains(id)) continue;
+    Replica& replica = *context_.store.find_replica(id);
+    if (get_retention(*members_.at(id)) == OrphanCollector::Retention::kHasLostWrites ||
+        !may_reuse_replica(id, load_record(replica), replica.get_commit_point(), *tombstone,
+                           volume)) {
+      continue;
+    }
+    spdlog::info("volume {}: reusing removed replica {:016x} as {:016x}", volume.record.name(), id,
+                 new_id);
+    members_.erase(id);
+    replica.raise_promised_epoch(Epoch(volume.record.epoch()));
+    context_.store.rename_replica(id, new_id, entry.revision);
+    // Completes the tombstone once the rename is durable.
+    context_.store.delete_replica(
+        id, entry.revision, [done = orphans_.release_candidate(id)](IoError error) mutable {
+          done(error == IoError::kNone ? absl::OkStatus() : convert_to_status(error));
+        });
+    return true;
+  }
+  return false;
+}
+
 void MemberService::handle_tombstone(ReplicaId id, const proto::Tombstone& tombstone,
                                      Revision revision, StatusCallback done) {
   if (!tombstone.has_last_record() || !members_.contains(id))
     return delete_member(id, revision, std::move(done));
-  orphans_.add_removed_replica(*context_.store.find_replica(id), tombstone.last_record(), revision,
+  orphans_.add_removed_replica(*context_.store.find_replica(id), tombstone, revision,
                                std::move(done));
 }
 
@@ -302,11 +356,15 @@ void MemberService::fill_report(proto::HostReport& report) const {
   }
 }
 
+OrphanCollector::Retention MemberService::get_retention(const Member& member) const {
+  return member.has_lost_writes() ? OrphanCollector::Retention::kHasLostWrites
+                                  : orphans_.get_retention(member.get_info().id);
+}
+
 void MemberService::report_retention(const Member& member, proto::HostReport& report) const {
   using enum OrphanCollector::Retention;
   const ReplicaInfo& info = member.get_info();
-  const auto retention =
-      member.has_lost_writes() ? kHasLostWrites : orphans_.get_retention(info.id);
+  const auto retention = get_retention(member);
   if (retention == kNone) return;
   const Replica& replica = *context_.store.find_replica(info.id);
   proto::RetainedReplica& retained = *report.add_retained_replicas();
@@ -316,6 +374,7 @@ void MemberService::report_retention(const Member& member, proto::HostReport& re
   retained.mutable_member()->set_store_id(store_id_.value());
   retained.mutable_member()->set_role(replica.is_promoted() ? proto::ROLE_FULL : proto::ROLE_SPARE);
   retained.mutable_member()->set_is_excluded(true);
+  retained.set_is_reusable(orphans_.is_reusable(info.id));
   if (retention == kHasLostWrites)
     retained.set_truncated_epoch(load_record(replica).record().opened_epoch());
 }

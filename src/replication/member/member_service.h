@@ -40,6 +40,7 @@ class MemberService {
   // Returns false, and fails `responder`, if `store_id` is not this store's.
   bool admit_store(StoreId store_id, rpc::Responder& responder) const;
   void delete_member(ReplicaId id, Revision revision, StatusCallback done);
+  OrphanCollector::Retention get_retention(const Member& member) const;
   void report_retention(const Member& member, proto::HostReport& report) const;
   // These three fail `responder` if they return null.
   Member* find_member(const ReplicaAddress& address, rpc::Responder& responder);
@@ -52,10 +53,16 @@ class MemberService {
   void store_settings(const ReplicaAddress& address, Revision revision, StatusCallback done);
   void store_deletion(const ReplicaAddress& address, Revision revision, StatusCallback done);
   void start_creation(const ReplicaAddress& address, StatusCallback done);
+  // Reads those of the store's other replicas of the volume.
+  void read_tombstones(const ReplicaAddress& address, const metadata::VersionedVolume& volume);
   void finish_creation(const ReplicaAddress& address,
-                       const absl::StatusOr<metadata::VersionedVolume>& volume);
-  absl::Status create_member(const ReplicaAddress& address,
-                             const metadata::VersionedVolume& volume);
+                       const absl::StatusOr<metadata::VersionedVolume>& volume,
+                       std::span<const KeyValue> tombstones = {});
+  absl::Status create_member(const ReplicaAddress& address, const metadata::VersionedVolume& volume,
+                             std::span<const KeyValue> tombstones);
+  // Returns whether it has renamed a replica to `new_id`.
+  bool reuse_removed_replica(ReplicaId new_id, const metadata::VersionedVolume& volume,
+                             std::span<const KeyValue> tombstones);
 
   HostContext& host_;
   const StoreId store_id_;

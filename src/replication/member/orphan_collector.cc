@@ -2,12 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "metadata/generation.h"
 #include "metadata/keys.h"
 #include "metadata/read_transaction.h"
-#include "replication/record/replica_report.h"
 #include "replication/record/stored_record.h"
 
 namespace remora {
@@ -16,11 +13,9 @@ namespace {
 // By then an owner has sent most replicas a heartbeat, which shows that they are listed.
 constexpr Duration kFirstCheckDelay = 3s;
 constexpr Duration kMaxCheckDelay = 60s;
-constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kReportDelay = 2s;
 // The first check collects the replicas of a deleted volume.
 constexpr int kUnrecordedWarningCount = 2;
-// The placement service admits no copy beyond this share of a store.
-constexpr uint64_t kMaxRetentionPercent = 80;
 
 }  // namespace
 
@@ -28,24 +23,26 @@ void OrphanCollector::add_candidate(const Replica& replica) {
   candidates_.insert_or_assign(
       replica.get_info().id,
       Candidate{replica.get_info(), load_record(replica), replica.get_commit_point(),
-                replica.get_coverage().get_highest_sequence()});
+                get_required_sequence(replica.get_coverage(), /*is_removed=*/false)});
   if (std::exchange(check_delay_, kFirstCheckDelay) != kFirstCheckDelay || !timer_.is_running())
     timer_.start(check_delay_, [this] { check_candidates(); });
 }
 
-void OrphanCollector::add_removed_replica(const Replica& replica,
-                                          const proto::VolumeRecord& last_record, Revision revision,
-                                          StatusCallback done) {
+void OrphanCollector::add_removed_replica(const Replica& replica, const proto::Tombstone& tombstone,
+                                          Revision revision, StatusCallback done) {
   const ReplicaId id = replica.get_info().id;
+  // The planner must know of a replica that has returned before it chooses one of the host's
+  // stores.
+  const Duration report_delay = candidates_.contains(id) ? Duration::zero() : kReportDelay;
   add_candidate(replica);
   Candidate& candidate = candidates_.at(id);
   candidate.has_lost_writes =
-      has_lost_writes(candidate.stored_record, candidate.commit_point, last_record);
+      has_lost_writes(candidate.stored_record, candidate.commit_point, tombstone.last_record());
+  candidate.tombstone = tombstone;
   candidate.tombstone_revision = revision;
   candidate.on_deletion = std::move(done);
-  candidate.report_time = host_.loop.get_time() + kProbeTimeout;
-  // An owner may remove a partial copy although no three members are complete.
-  candidate.required_sequence = replica.get_coverage().get_complete_through();
+  candidate.report_time = host_.loop.get_time() + report_delay;
+  candidate.required_sequence = get_required_sequence(replica.get_coverage(), /*is_removed=*/true);
   if (candidate.required_sequence == Sequence() && !candidate.has_lost_writes)
     return delete_candidate(id, revision);
   check_candidate(candidate);
@@ -82,26 +79,13 @@ void OrphanCollector::check_candidate(const Candidate& candidate) {
       }));
 }
 
-bool OrphanCollector::has_space_for_another_copy(const Candidate& candidate) const {
-  const StoreUsage usage = store_.get_usage();
-  const uint64_t live_bytes =
-      usage.live_bytes + std::max(candidate.member_bytes,
-                                  store_.find_replica(candidate.info.id)->estimate_live_bytes());
-  return usage.has_space_for_copies() &&
-         live_bytes <= usage.capacity_bytes / 100 * kMaxRetentionPercent;
+bool OrphanCollector::is_reusable(ReplicaId id) const {
+  return candidates_.contains(id) && candidates_.at(id).is_reusable;
 }
 
-// True if `record` lists a new member in this store, which cannot become a copy beside the replica,
-// and no copy to another store.
-bool OrphanCollector::is_blocking_repair(const Candidate& candidate,
-                                         const proto::VolumeRecord& record) const {
-  bool is_store_listed = false;
-  for (const proto::Member& member : record.members()) {
-    const bool is_local = StoreId(member.store_id()) == store_.get_watermark().store_id;
-    if (!is_local && member.role() == proto::ROLE_INCOMING && !member.is_excluded()) return false;
-    is_store_listed |= is_local;
-  }
-  return is_store_listed && !has_space_for_another_copy(candidate);
+StatusCallback OrphanCollector::release_candidate(ReplicaId id) {
+  auto entry = candidates_.extract(id);
+  return entry ? std::move(entry.mapped().on_deletion) : Candidate().on_deletion;
 }
 
 void OrphanCollector::delete_candidate(ReplicaId id, Revision revision) {
@@ -120,18 +104,16 @@ void OrphanCollector::handle_record(Candidate& candidate,
     return has_tombstone ? check_tombstone(id) : collect_deletion_proofs(candidate);
   if (!volume.ok() || volume->record.has_missing_proof()) return;
   candidate.has_lost_writes |= has_lost_writes(stored, candidate.commit_point, volume->record);
+  candidate.is_reusable =
+      !candidate.has_lost_writes &&
+      may_reuse_replica(id, stored, candidate.commit_point, candidate.tombstone, *volume);
   if (candidate.has_lost_writes) return;
   if (metadata::find_member(volume->record, id) != nullptr) return remove_candidate(id);
-  if (volume->revision < stored.revision() ||
-      volume->record.opened_epoch() < stored.record().opened_epoch()) {
-    return;
-  }
-  collect_copy_proofs(id, *volume, kCopyCount, candidate.required_sequence);
-  // Later writes have only two copies until the repair. Without any, the replica is the third copy.
-  if (has_tombstone && is_blocking_repair(candidate, volume->record)) {
-    collect_copy_proofs(id, *volume, kCopyCount - 1,
-                        store_.find_replica(id)->get_coverage().get_highest_sequence() + 1);
-  }
+  if (!is_replica_unlisted(id, stored, *volume)) return;
+  delete_if_permitted(id, volume->record, volume->revision,
+                      [through = candidate.required_sequence](EvidenceSpan evidence) {
+                        return may_delete_unlisted_replica(evidence, through);
+                      });
 }
 
 // An absent record shows a deletion only if etcd still has the tombstone. Otherwise a recovery may
@@ -161,9 +143,7 @@ void OrphanCollector::collect_deletion_proofs(Candidate& candidate) {
                                                       metadata::get_generation(stored.revision())) {
       return;
     }
-    // A member without a replica may never have created it, so only a deletion marker counts.
-    collect_proofs(id, stored.record(), stored.revision(), kCopyCount - 1,
-                   [](const auto& response) { return response.ok() && response->is_deleted(); });
+    delete_if_permitted(id, stored.record(), stored.revision(), may_delete_unrecorded_replica);
   };
   host_.key_values.execute(
       metadata::make_read_transaction(
@@ -171,40 +151,13 @@ void OrphanCollector::collect_deletion_proofs(Candidate& candidate) {
       lifetime_.guard(std::move(probe_members)));
 }
 
-void OrphanCollector::collect_copy_proofs(ReplicaId id, const metadata::VersionedVolume& volume,
-                                          size_t host_count, Sequence through) {
-  collect_proofs(id, volume.record, volume.revision, host_count,
-                 [this, id, through](const auto& response) {
-                   if (!response.ok() || response->is_deleted() || !candidates_.contains(id))
-                     return false;
-                   uint64_t& member_bytes = candidates_.at(id).member_bytes;
-                   member_bytes = std::max(member_bytes, response->live_bytes());
-                   const auto report = ReplicaReport::decode(response->report());
-                   return report.ok() && report->get_complete_through() >= through;
-                 });
-}
-
-void OrphanCollector::collect_proofs(ReplicaId id, const proto::VolumeRecord& record,
-                                     Revision revision, size_t host_count, Proof proof) {
-  struct State {
-    Proof proof;
-    std::set<std::string> hosts;
-  };
-  const auto state = std::make_shared<State>(std::move(proof));
-  for (const proto::Member& member : record.members()) {
-    proto::InspectReplicaRequest request;
-    *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), member);
-    request.set_reports_deletion(true);
-    host_.share_channel(member, rpc::TrafficClass::kCopy)
-        ->call(rpc::kProbeReplica, request, kProbeTimeout,
-               lifetime_.guard([=, this, host = member.host()](const auto& response) {
-                 if (state->proof(response)) state->hosts.insert(host);
-                 if (state->hosts.size() >= host_count && candidates_.contains(id) &&
-                     !candidates_.at(id).has_lost_writes) {
-                   delete_candidate(id, revision);
-                 }
-               }));
-  }
+void OrphanCollector::delete_if_permitted(ReplicaId id, const proto::VolumeRecord& record,
+                                          Revision revision, const Rule& may_delete) {
+  collect_replica_evidence(
+      host_, record, may_delete, lifetime_.guard([=, this](EvidenceSpan evidence) {
+        if (may_delete(evidence) && candidates_.contains(id) && !candidates_.at(id).has_lost_writes)
+          delete_candidate(id, revision);
+      }));
 }
 
 }  // namespace remora

@@ -1,11 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
-#include "metadata/volume_records.h"
-#include "proto/peer.pb.h"
-#include "replication/protocol/host_context.h"
-#include "store/contract/store.h"
+#include "replication/protocol/replica_evidence.h"
 
 namespace remora {
 
@@ -22,19 +20,22 @@ class OrphanCollector {
 
   enum class Retention : uint8_t { kNone, kAwaitsCopies, kHasLostWrites };
 
-  OrphanCollector(HostContext& host, Store& store, DeleteCallback delete_replica)
-      : host_(host), store_(store), delete_replica_(std::move(delete_replica)), timer_(host.loop) {}
+  OrphanCollector(HostContext& host, DeleteCallback delete_replica)
+      : host_(host), delete_replica_(std::move(delete_replica)), timer_(host.loop) {}
 
   // Checks the replica until it turns out to be listed, or is deleted.
   void add_candidate(const Replica& replica);
   // The same for a replica with Tombstone.last_record, starting at once. `done` receives the result
   // of a deletion.
-  void add_removed_replica(const Replica& replica, const proto::VolumeRecord& last_record,
+  void add_removed_replica(const Replica& replica, const proto::Tombstone& tombstone,
                            Revision revision, StatusCallback done);
   void remove_candidate(ReplicaId id) { candidates_.erase(id); }
+  // The same for a replica that a new member reuses. Returns the callback for its deletion.
+  StatusCallback release_candidate(ReplicaId id);
   // A heartbeat may be older than a removal.
   void handle_heartbeat(ReplicaId id);
   Retention get_retention(ReplicaId id) const;
+  bool is_reusable(ReplicaId id) const;  // As of the last check.
 
  private:
   struct Candidate {
@@ -44,30 +45,25 @@ class OrphanCollector {
     Sequence required_sequence;  // Three other hosts must be complete through it.
     int unrecorded_count = 0;    // Of the checks that found no record of the volume.
     bool has_lost_writes = false;
-    uint64_t member_bytes = 0;  // Of the largest member that has answered.
+    bool is_reusable = false;
+    proto::Tombstone tombstone{};
     Revision tombstone_revision = 0;
     Instant report_time = Instant::max();  // An ordinary removal has finished by then.
     StatusCallback on_deletion = [](const absl::Status&) {};
   };
-  using Proof = Callback<bool(const absl::StatusOr<proto::InspectReplicaResponse>&)>;
+  using Rule = std::function<bool(EvidenceSpan)>;
 
   void check_candidates();
   void check_candidate(const Candidate& candidate);
   void handle_record(Candidate& candidate, const absl::StatusOr<metadata::VersionedVolume>& volume);
-  bool has_space_for_another_copy(const Candidate& candidate) const;
-  bool is_blocking_repair(const Candidate& candidate, const proto::VolumeRecord& record) const;
   void check_tombstone(ReplicaId id);
   void collect_deletion_proofs(Candidate& candidate);
-  // Deletes the replica once members on `host_count` hosts are complete through `through`.
-  void collect_copy_proofs(ReplicaId id, const metadata::VersionedVolume& volume, size_t host_count,
-                           Sequence through);
-  // Deletes the replica once `host_count` hosts of the other members of `record` supply `proof`.
-  void collect_proofs(ReplicaId id, const proto::VolumeRecord& record, Revision revision,
-                      size_t host_count, Proof proof);
+  // Deletes the replica if the answers of the members of `record` satisfy `may_delete`.
+  void delete_if_permitted(ReplicaId id, const proto::VolumeRecord& record, Revision revision,
+                           const Rule& may_delete);
   void delete_candidate(ReplicaId id, Revision revision);
 
   HostContext& host_;
-  Store& store_;
   DeleteCallback delete_replica_;
   std::map<ReplicaId, Candidate> candidates_;
   Duration check_delay_{};

@@ -5,12 +5,11 @@
 #include <set>
 
 #include "replication/owner/member_links.h"
-#include "store/contract/copy_count.h"
+#include "replication/protocol/replica_evidence.h"
 
 namespace remora {
 
-// Checks that the counted members hold every sequence through a commit point on three hosts, in
-// every chunk. Unlike the heartbeats' summaries, this counts incomplete members and spares.
+// Collects the evidence for may_remove_incomplete_member() over the owner's links.
 class RedundancyCheck {
  public:
   struct Bounds {
@@ -31,13 +30,12 @@ class RedundancyCheck {
 
  private:
   bool is_reporting(const MemberLink& link) const;
-  void add_coverage(const MemberLink& link, const proto::ReplicaReport& report);
 
   MemberLinks& links_;
   Bounds bounds_;
   std::function<void()> on_reply_;
   std::set<ReplicaId> inspected_replicas_;
-  std::map<ReplicaId, ReplicaCoverage> coverages_;
+  std::map<ReplicaId, ReplicaEvidence> evidence_;
   Lifetime lifetime_;
 };
 
