@@ -48,3 +48,13 @@ nothing waited (one run of each).
   slow copies.
 - The rate counted any fall of the remaining bytes as copying, including a cancelled copy. It now needs a change of the
   target's filled bytes, or a promotion.
+
+## Hosts without etcd, and blocked requests
+
+Health was ok while a host could not reach etcd, and while a bug (G88) deadlocked a volume. All conditions derived from causes that we had thought of.
+
+- **`requests_blocked` watches the symptom.** The sampled latencies cannot show it: at a high rate, the one request that hangs is rarely timed. A timestamp for
+  each request costs a clock reading. Instead requests belong to one of two alternating periods, and a period whose count does not reach zero within 10 s is reported.
+- **`host_without_etcd`** comes from a read every 5 s. A write would also show an exceeded quota, but would add 360 Raft entries a second at 1,800 hosts, and the leader's probe shows that.
+- **A reload waits for etcd** instead of being refused, because a refusal would silently leave an upgraded host on its old program. The first version
+  probed with a key that only the placement service may write, so no reload ever began.
