@@ -24,7 +24,7 @@ absl::Status set_payload(absl::Status status, const char* key, std::string_view 
   if (value.empty()) {
     status.ErasePayload(key);
   } else {
-    status.SetPayload(key, absl::Cord(std::string(value)));
+    status.SetPayload(key, absl::Cord(absl::string_view(value.data(), value.size())));
   }
   return status;
 }
