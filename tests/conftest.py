@@ -23,5 +23,5 @@ def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, Non
     report = (yield).get_result()
     if report.failed and report.when == "call":
         for value in item.funcargs.values():
-            if isinstance(value, Cluster):
+            if isinstance(value, Cluster) and (value.directory / "logs").exists():
                 report.sections.append(("Saved logs", str(value.save_logs())))

@@ -10,7 +10,7 @@ from tests.support.cluster import Cluster
 from tests.support.waiting import TIMEOUT_S
 
 HEADER_FORMAT = struct.Struct("<BBHIQII")
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 REQUEST, REPLY, FAILURE, REJECTION = range(1, 5)
 KEEPALIVE_METHOD_ID = 0
 PEER_METHOD_IDS = [*range(1, 9), 104]
