@@ -2,11 +2,43 @@
 # Switches this machine to the version that debian/remora.preinst has staged. Idempotent.
 set -eu
 
-if [ $# -ne 0 ]; then
-  echo "usage: remora-activate (takes no arguments; see its man page)" >&2
-  exit 2
-fi
+case $* in
+  '' | --check | --force) ;;
+  *)
+    echo "usage: remora-activate [--check | --force]" >&2
+    exit 2
+    ;;
+esac
 root=${DPKG_ROOT:-}
+
+# Returns 1 if a volume would wait for a host that is down, and 2 if there is no status. Replicas
+# that 0.4.1 has closed cannot prove that they are intact, so a takeover then needs every member
+# that its owner has not excluded. A running owner excludes one within 7 s.
+check_cluster() {
+  for _ in $(seq 9); do
+    # Once another machine has been activated, a refusal would only prolong the guests' stall.
+    report=$(timeout 10 "$root/usr/bin/remora" status --json) || {
+      echo "remora-activate: this machine cannot check the cluster" >&2
+      return 2
+    }
+    case $report in *'incompatible version'*) return 0 ;; esac
+    printf %s "$report" | grep -q '"is_up": *false' || return 0
+    sleep 1
+  done
+  printf %s "$report" | grep -qE '"code": *"volume_(owner_down|stalled)"' || return 0
+  echo "remora-activate: a host is down, and a volume has no owner or is stalled. After the" \
+    "activation it would wait for that host. Start the host, or run 'remora host fence' for it;" \
+    "see 'remora status'. Nothing was changed." >&2
+  return 1
+}
+
+if [ "$*" = --check ]; then
+  check_cluster
+  exit
+fi
+if [ "$*" != --force ] && [ -e "$root/usr/bin/remora.staged" ]; then
+  check_cluster || [ $? -eq 2 ]
+fi
 
 for path in $(LC_ALL=C dpkg-divert --list remora-staged | cut -d ' ' -f 3); do
   # PATH.staged outlives its diversion, so it is absent only if the new version has no such file.

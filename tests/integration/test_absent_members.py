@@ -91,6 +91,8 @@ def roll_back_two_members(cluster, firewall, tmp_path):
     """Returns the guest, and the stopped host that alone has its last writes."""
     guest = create_filled_guest(cluster, MIB)
     volume = guest.volume
+    # A takeover copies an uncommitted tail record to three hosts, so the images must have none.
+    cluster.reload("host0")
     volume.wait_until_converged()
     absent_host, other_host = volume.get_remote_hosts()
     rolled_back_hosts = ["host0", other_host]
