@@ -10,3 +10,5 @@ request in 121 s, although the replacement delay was 10 s.
 **Fix.** The wait has its own timer, which starts when the owner first reports it. The member keeps its grant and stays listed.
 
 **Test.** `AbsentMemberTest.GrantDoesNotExtendTheWaitOfATakeover`.
+
+**Since 0.5.0** the timer is gone, and a clean shutdown leaves a proof instead. See [restart evidence](../restart-evidence.md).

@@ -9,3 +9,5 @@ are rolled back, the three answers equal those of a cluster that never had the w
 `host remove` ends the wait.
 
 **Test.** `TakeoverScenarioTest.ThreeRestartedMembersDoNotOutvoteAnAbsentSpare` builds that state.
+
+**Since 0.5.0** a crash of the daemons causes no wait, and after a power loss it has no timeout. See [restart evidence](../restart-evidence.md).

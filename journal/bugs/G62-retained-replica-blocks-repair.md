@@ -23,3 +23,5 @@ The second is the smallest. A mistake in it returns wrong data, whereas the wait
 
 **Tests.** `test_status_names_the_retained_replica_that_blocks_a_repair`, and the expected failure
 `test_idle_volume_is_repaired_on_the_host_of_its_retained_replica`.
+
+**Fixed in 0.5.0:** the repair [reuses the replica](../replica-reuse.md).

@@ -22,3 +22,5 @@ was rolled back between two requests. The label now names the last epoch that se
 **Remains.** `test_read_after_two_rollbacks_returns_the_last_write` is an expected failure. Suppose that the two members
 had instead crashed before those writes, and that the third was destroyed. etcd and every running host would have the same
 state, and the volume would have to serve. Only a record of each commit outside the members could tell the two apart.
+
+**Fixed in 0.5.0:** no timeout ends the wait. See [restart evidence](../restart-evidence.md).
