@@ -23,6 +23,8 @@ int main(int argc, char** argv) try {
   app.add_option("--seconds", options.write_seconds, "How long to write at random offsets");
   app.add_option("--rate", options.write_rate, "At most this many writes per second")
       ->check(CLI::PositiveNumber);
+  app.add_option("--snapshot-interval", options.snapshot_interval,
+                 "Records of a replica between its snapshots, of which the last 64 are kept");
   app.add_option("--reads", options.read_count, "Then read this many random blocks");
   app.add_flag("--copy", options.copies_replica,
                "Then copy a replica as a fill does, and delete the copy");

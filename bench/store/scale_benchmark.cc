@@ -295,13 +295,29 @@ class ScaleBenchmark {
     if (--pending_count_ == 0) reactor_->stop();
   }
 
+  // Creates a snapshot if one is due, and then deletes the oldest of too many. Returns the last
+  // one.
+  Sequence rotate_snapshots(Replica& replica) const {
+    constexpr size_t kMaxSnapshotCount = 64;
+    const SnapshotSet& snapshots = replica.get_snapshots();
+    const Sequence commit_point = replica.get_commit_point();
+    if (commit_point - snapshots.get_last_snapshot() >= options_.snapshot_interval) {
+      std::vector kept(snapshots.get_sequences().begin(), snapshots.get_sequences().end());
+      kept.push_back(commit_point);
+      if (kept.size() > kMaxSnapshotCount) kept.erase(kept.begin());
+      replica.merge_snapshots({kept, commit_point});
+    }
+    return snapshots.get_last_snapshot();
+  }
+
   void append_blocks(Replica& replica, BlockIndex first_block, uint32_t block_count) {
-    const RecordView record{{.epoch = kEpoch,
-                             .sequence = replica.get_commit_point() + 1,
-                             .first_block = first_block,
-                             .block_count = block_count},
-                            std::span(checksums_).first(block_count),
-                            Bytes(zeros_).first(block_count * kBlockBytes)};
+    RecordView record{{.epoch = kEpoch,
+                       .sequence = replica.get_commit_point() + 1,
+                       .first_block = first_block,
+                       .block_count = block_count},
+                      std::span(checksums_).first(block_count),
+                      Bytes(zeros_).first(block_count * kBlockBytes)};
+    if (options_.snapshot_interval > 0) record.header.set_snapshot_stamp(rotate_snapshots(replica));
     while (replica.append(record, [this](IoError error) { count_completion(error); }) !=
            IoError::kNone) {
       REMORA_CHECK(store_->get_health().ok());

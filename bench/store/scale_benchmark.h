@@ -17,6 +17,7 @@ struct BenchmarkOptions {
   uint64_t filled_chunk_blocks = kBlocksPerChunk;
   double write_seconds = 0;
   double write_rate = std::numeric_limits<double>::infinity();  // Per second.
+  uint64_t snapshot_interval = 0;  // In records of one replica. Zero disables snapshots.
   uint64_t read_count = 0;
   bool copies_replica = false;
   bool crashes = false;

@@ -54,6 +54,13 @@ TEST_F(SnapshotDamageTest, ScrubMarksARetainedVersion) {
   EXPECT_TRUE(get_replica().get_damaged_blocks().empty());
 }
 
+TEST_F(SnapshotDamageTest, ScrubMarksAVersionThatWasOverwrittenAfterTheCheckpoint) {
+  map_state.is_frozen = true;
+  write_version(0);
+  scheduler.run_for(1h);
+  expect_damaged_version();
+}
+
 TEST_F(SnapshotDamageTest, MarkLastsUntilNoSnapshotContainsItsVersion) {
   EXPECT_EQ(read_block(0), IoError::kDamaged);
   const Sequence second_snapshot = create_snapshot();

@@ -27,6 +27,7 @@ class Mutation:
     mutated_files: dict[str, str]  # The new text, by path relative to the repository.
     scenario: str | None  # The scripted test that runs instead of random seeds.
     is_detection_expected: bool
+    store_test: str | None  # The test of src/store that runs instead of the simulator.
 
 
 def apply_edits(name: str, edits: list[dict[str, str]]) -> dict[str, str]:
@@ -42,13 +43,15 @@ def apply_edits(name: str, edits: list[dict[str, str]]) -> dict[str, str]:
 
 
 def load_mutations() -> dict[str, Mutation]:
-    tables = tomllib.loads(Path(__file__).with_name("rules.toml").read_text())
+    paths = sorted(Path(__file__).parent.glob("*rules.toml"))
+    tables = tomllib.loads("\n".join(path.read_text() for path in paths))
     return {
         name: Mutation(
             name,
             apply_edits(name, table["edits"]),
             table.get("scenario"),
             "redundant_because" not in table,
+            table.get("store_test"),
         )
         for name, table in tables.items()
     }
@@ -87,6 +90,14 @@ def run_scenario(directory: Path, scenario: str, job_count: int) -> tuple[str, s
     return (f"`{scenario}`", match[1]) if match else None
 
 
+def run_store_test(directory: Path, test_name: str, job_count: int) -> tuple[str, str] | None:
+    """Returns `test_name` and a description of its failure, or None if it passes."""
+    build_target(directory, "store_test", job_count)
+    command = ["build/release/store_test", f"--gtest_filter=*Test.{test_name}"]
+    result = subprocess.run(command, cwd=directory, capture_output=True)
+    return (f"`{test_name}`", f"exit status {result.returncode}") if result.returncode else None
+
+
 def find_first_failure(directory: Path, seed_count: int, job_count: int) -> tuple[int, str] | None:
     """Builds the simulator in `directory`. Returns the lowest failing seed and its violation."""
     build_target(directory, "remora-sim", job_count)
@@ -104,12 +115,14 @@ def run_mutation(mutation: Mutation, directory: Path, seed_count: int, job_count
     originals = {path: (directory / path).read_text() for path in mutation.mutated_files}
     for path, text in mutation.mutated_files.items():
         (directory / path).write_text(WARNING_PRAGMA + text)
+    failure: tuple[str | int, str] | None
     try:
-        failure = (
-            run_scenario(directory, mutation.scenario, job_count)
-            if mutation.scenario
-            else find_first_failure(directory, seed_count, job_count)
-        )
+        if mutation.store_test:
+            failure = run_store_test(directory, mutation.store_test, job_count)
+        elif mutation.scenario:
+            failure = run_scenario(directory, mutation.scenario, job_count)
+        else:
+            failure = find_first_failure(directory, seed_count, job_count)
     except subprocess.CalledProcessError:
         print(f"| `{mutation.name}` | none | the mutated source does not compile |", flush=True)
         return False

@@ -39,7 +39,8 @@ class BlockMap {
   uint32_t get_page_mask(ChunkIndex chunk, Sequence min_version) const;
   // Exact for the last checkpoint. Every later change of a block counts as one more.
   uint64_t estimate_live_blocks() const {
-    return merged_block_count_ + frozen_->blocks.size() + active_->blocks.size();
+    return merged_block_count_ + frozen_->blocks.size() + active_->blocks.size() +
+           frozen_->retained_blocks.size() + active_->retained_blocks.size();
   }
   void set_merged_block_count(uint64_t count) { merged_block_count_ = count; }
   // Counts calls of drop_chunk(), the only way in which a version can fall.
