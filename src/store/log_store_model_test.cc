@@ -217,8 +217,8 @@ class ModelRun {
     ++pending_count_;
     replica.list_versions(
         {first_block, end_block}, Sequence(1),
-        [=, this, &history, &replica, trim_count = history.trim_count](
-            IoError error, const BlockListing& listing) {
+        [=, this, &history, &replica, trim_count = history.trim_count](IoError error,
+                                                                       BlockListing&& listing) {
           --pending_count_;
           if (trim_count != history.trim_count) return;
           ASSERT_EQ(error, history.current.exists ? IoError::kNone : IoError::kDeleted);

@@ -24,10 +24,14 @@ class SnapshotSpaceTest : public SnapshotFixture {
   }
 
   // A thin store cleans its garbage at once.
-  void clean_segments() {
+  void restart_as_thin_store() {
     ASSERT_EQ(flush(get_replica()), IoError::kNone);
     options.is_thin = true;
     restart();
+  }
+
+  void clean_segments() {
+    restart_as_thin_store();
     scheduler.run_for(1min);
     EXPECT_GT(store->get_activity().cleaned_bytes, 10 * kMinSegmentBytes);
   }
@@ -120,6 +124,26 @@ TEST_F(SnapshotSpaceTest, DeletionFreesAStoreThatIsFullOfRetainedVersions) {
   scheduler.run_for(5s);
   EXPECT_EQ(store->get_usage().live_bytes, 32 * kBlockBytes);
   EXPECT_EQ(write(0, 32), IoError::kNone);
+}
+
+// Such a snapshot's content is unspecified.
+TEST_F(SnapshotSpaceTest, SnapshotsThatAreLearnedTooLateLeakNoSpace) {
+  restart_as_thin_store();
+  sim::Random& random = scheduler.get_random();
+  for (int count = 1; count <= 3000; ++count) {
+    const bool is_zero = random.draw_boolean(0.2);
+    write_version(random.draw_index(50), random.draw_log_uniform(1, is_zero ? 2048 : 8),
+                  is_zero ? RecordKind::kZero : RecordKind::kData);
+    if (count % 50 == 0)
+      get_replica().merge_snapshots({{last_sequence - random.draw_index(50)}, Sequence()});
+  }
+  ASSERT_GT(get_retained_block_count(), 0);
+  ASSERT_GT(store->get_activity().cleaned_bytes, 0);
+  get_replica().merge_snapshots({{}, last_sequence});
+  scheduler.run_for(1min);
+  EXPECT_EQ(store->get_usage().live_bytes, versions.size() * kBlockBytes);
+  EXPECT_EQ(count_rows(Table::kHistory), 0);
+  expect_all_blocks_readable();
 }
 
 TEST_F(SnapshotSpaceTest, TrimAndReplicaDeletionFreeTheHistory) {

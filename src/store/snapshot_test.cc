@@ -203,10 +203,45 @@ TEST_F(SnapshotTest, ListingKeepsAVersionThatIsMergedDuringIt) {
     run_checkpoint();
     // The job's two lookups precede the update, but its completion follows.
     map_state.before_lookup = [&] {
-      if (++lookup_count == 1 || lookup_count == 3) std::swap(map_state.rows, other_rows);
+      ++lookup_count;
+      if (lookup_count == 1 || lookup_count == 3) std::swap(map_state.rows, other_rows);
     };
   });
   EXPECT_EQ(listed, (Versions{{kBlock, first}, {kBlock, second}}));
+}
+
+TEST_F(SnapshotTest, ListingOfADenseHistoryIsBoundedAndOmitsUnrequestedBlocks) {
+  constexpr uint64_t kSnapshotCount = 64;
+  constexpr BlockIndex kEndBlock(2 * kBlocksPerChunk);
+  BlockSet remaining;
+  for (BlockIndex block; block < kEndBlock; block = block + 8) remaining.add(block, block + 5);
+  Versions expected;
+  for (uint64_t index = 0; index < kSnapshotCount; ++index) {
+    const uint64_t block_count = uint64_t{1} << (index % 11);
+    std::vector<BlockRun> runs;
+    for (BlockIndex block; block < kEndBlock; block = block + block_count)
+      runs.push_back({block, block_count, ++last_sequence, true});
+    ASSERT_EQ(run_operation([&](auto done) { get_replica().write_blocks(runs, {}, {}, done); }),
+              IoError::kNone);
+    expected.merge(expand_runs(runs));
+    create_snapshot();
+  }
+  run_checkpoint();
+  std::erase_if(expected,
+                [&](const BlockVersion& version) { return !remaining.contains(version.block); });
+  std::vector<BlockRun> listed;
+  while (!remaining.empty()) {
+    const auto listing = wait_for<BlockListing>([&](auto done) {
+      get_replica().list_versions(remaining, Sequence(1), [done](IoError, BlockListing result) {
+        done(std::move(result));
+      });
+    });
+    ASSERT_GT(listing->end_block, remaining.get_begin());
+    EXPECT_LE(listing->runs.size(), kBlocksPerChunk + kSnapshotCount);
+    listed.insert(listed.end(), listing->runs.begin(), listing->runs.end());
+    remaining.remove(BlockIndex(), listing->end_block);
+  }
+  EXPECT_TRUE(expand_runs(listed) == expected);
 }
 
 TEST_F(SnapshotTest, DifferenceReadsOnlyTheRowsOfChangedChunks) {

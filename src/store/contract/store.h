@@ -13,8 +13,8 @@
 // highest of all is *current*, and the others are *retained*. The result does not depend on the
 // order of records and fills, provided that callers meet these obligations:
 //
-// 1. Before a replica receives a version, it knows the last undeleted snapshot below that version.
-//    So an owner stamps every record (record.h), and takes over the stamp from its predecessor. A
+// 1. Before a replica receives a version, it knows the last snapshot below it, or its deletion. So
+//    every record has a stamp (record.h), which neither a deletion nor a new owner lowers. A
 //    fill's source calls get_snapshots() after it has listed and read, and its target passes that
 //    set to merge_snapshots() before write_blocks(), write_damaged_block() and add_coverage().
 //    Otherwise the snapshot may silently lose versions.

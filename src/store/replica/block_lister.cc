@@ -168,13 +168,13 @@ void BlockLister::list_history(ReplicaState& state, VersionFilter filter, ListCa
   versions_.load_versions(
       state.get_key(), std::move(filter),
       [snapshot, drop_count = state.get_map().get_drop_count(), done = std::move(done)](
-          IoError error, ReplicaState* loaded, FoundVersions found) mutable {
+          IoError error, ReplicaState* loaded, const FoundVersions& found) mutable {
         if (error != IoError::kNone) return done(error, {});
         if (loaded->get_map().get_drop_count() != drop_count ||
             (snapshot && !loaded->get_snapshots().contains(*snapshot))) {
           return done(IoError::kOutdated, {});
         }
-        done(IoError::kNone, make_listing(std::move(found)));
+        done(IoError::kNone, make_listing(found));
       });
 }
 

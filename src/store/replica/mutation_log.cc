@@ -165,14 +165,15 @@ void MutationLog::write_damaged_block(ReplicaState& state, BlockIndex block, Seq
         versions_.load_versions(
             key, {.blocks = {block, block + 1}},
             [=, this, done = std::move(done)](IoError error, ReplicaState* loaded,
-                                              FoundVersions found) mutable {
+                                              const FoundVersions& found) mutable {
               if (loaded != nullptr &&
                   find_entry(found.runs, block, loaded->get_snapshots().get_interval_end(version))
                           .version < version) {
                 record_runs(*loaded, std::array{BlockRun{block, 1, version}}, std::array{~checksum},
                             addresses);
-                found.runs.push_back({block, block + 1, {version, addresses.front()}});
-                loaded->mark_damaged(resolve_runs(found.runs, loaded->get_snapshots()),
+                VersionRuns runs = found.runs;
+                runs.push_back({block, block + 1, {version, addresses.front()}});
+                loaded->mark_damaged(resolve_runs(runs, loaded->get_snapshots()),
                                      addresses.front());
               }
               extent_writer_.release_blocks(addresses);

@@ -18,7 +18,7 @@ void VersionLoader::load_versions(ReplicaKey key, VersionFilter filter, Completi
                      std::optional<FoundVersions> found =
                          query->take_result(state->get_map(), state->get_snapshots());
                      if (!found) return load_versions(key, query->get_filter(), std::move(done));
-                     done(IoError::kNone, state, *std::move(found));
+                     done(IoError::kNone, state, *found);
                    });
 }
 

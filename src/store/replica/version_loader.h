@@ -9,7 +9,7 @@ namespace remora::store {
 class VersionLoader {
  public:
   // `state` is null after an error. The result describes the replica during the call.
-  using Completion = Callback<void(IoError, ReplicaState* state, FoundVersions)>;
+  using Completion = Callback<void(IoError, ReplicaState* state, const FoundVersions&)>;
 
   VersionLoader(Device& device, const Geometry& geometry, const PageStorage& pages,
                 ReplicaTable& replicas)
