@@ -128,6 +128,25 @@ TEST_P(TakeoverScenarioTest, TakeoverAfterAPowerLossWaitsForADeadHostUntilItsRem
   EXPECT_TRUE(write_block(*owner));
 }
 
+TEST_P(TakeoverScenarioTest, IntactMemberDoesNotVouchForARestoredEtcd) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  owner->shut_down_daemon();
+  ASSERT_TRUE(simulation->run_for(1s));
+  const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+  ASSERT_TRUE(run_command(Command::kForcedAttach, *first_peer));
+  for (Host* host : {first_peer, second_peer}) host->get_process().crash();
+  stop_placement();
+  restore_backup(backup);
+  owner->start_daemon();
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_FALSE(run_request(*owner, RequestKind::kRead, 1s));
+
+  restart_cluster();
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  EXPECT_TRUE(simulation->check_recovery());
+  EXPECT_EQ(&get_owner(), first_peer);
+}
+
 TEST_P(TakeoverScenarioTest, PreparationSurvivesARestartOfTheSource) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
