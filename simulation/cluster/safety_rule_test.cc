@@ -289,7 +289,7 @@ TEST_P(SafetyRuleTest, TakeoverDoesNotWaitForAStoreThatItsHostReportsAsLost) {
   Host& claimant = *spare;
   claimant.get_key_values().get_options().watch_lag = {1h, 1h};
   partition_hosts({owner}, {second_peer});  // The old owner confirms no member.
-  second_peer->get_process().crash();
+  second_peer->get_process().crash(CrashKind::kPowerLoss);
   second_peer->start_daemon();
   restart_from_snapshot(*owner, {});
   restart_from_snapshot(*first_peer, {});
