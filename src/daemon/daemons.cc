@@ -20,7 +20,8 @@
 #include "daemon/signal_receiver.h"
 #include "daemon/watermark_file.h"
 #include "etcd/etcd_store.h"
-#include "frontend/exporter/kept_attachments.h"
+#include "frontend/exporter/keeper_supervisor.h"
+#include "frontend/exporter/legacy_connections.h"
 #include "frontend/exporter/socket_export.h"
 #include "frontend/exporter/socket_exporter.h"
 #include "metadata/keys.h"
@@ -252,12 +253,12 @@ void remove_stale_guest_sockets(const std::filesystem::path& lock_path) {
 }
 
 // A failure costs only the connections, like a crash.
-SuspendedExports receive_connections(const SharedDescriptor& inherited) {
+RestartState receive_connections(const SharedDescriptor& inherited) {
   if (!inherited) return {};
-  absl::StatusOr<SuspendedExports> exports = unpack_exports(*inherited);
-  if (exports.ok()) return *std::move(exports);
+  absl::StatusOr<RestartState> state = unpack_restart_state(*inherited);
+  if (state.ok()) return *std::move(state);
   spdlog::error("cannot continue the guests' connections: {}",
-                std::string(exports.status().message()));
+                std::string(state.status().message()));
   return {};
 }
 
@@ -279,7 +280,7 @@ void store_connections(const SharedDescriptor& connections) {
 // `connections` holds the guests' connections whenever neither the exporter nor the supervisor
 // does.
 absl::Status serve_host(const std::filesystem::path& config_path, SharedDescriptor& connections) {
-  const bool is_planned_restart = connections != nullptr;
+  const bool is_planned_restart = connections && !SharedState::is_handle(*connections);
   REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
   // A second daemon would otherwise count a boot, and take the attachments of the first.
   if (!is_planned_restart) REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
@@ -309,9 +310,13 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
         map_watermark_file(std::filesystem::path(lock_path).replace_extension("watermarks"),
                            directories.size()));
   }
-  SuspendedExports suspended = receive_connections(connections);
-  suspended.merge(read_kept_attachments(config.socket_directory, config.node.host_name));
-  SocketExporter exporter(config.socket_directory, std::move(suspended));
+  auto [suspended, store_handle] = receive_connections(connections);
+  suspended.merge(take_kept_attachments(config.socket_directory, config.node.host_name));
+  REMORA_ASSIGN_OR_RETURN(const auto keeper,
+                          KeeperSupervisor::create(config.socket_directory, config.node.host_name,
+                                                   std::move(store_handle)));
+  SocketExporter exporter(config.socket_directory, keeper->get_store(), std::move(suspended));
+  REMORA_RETURN_IF_ERROR(exporter.load_connections());
   auto node = std::make_unique<Node>(threads->get_node_threads(), daemon->get_etcd(),
                                      directory_pointers, exporter, options);
   threads->start_threads([&](size_t index) { node->destroy_thread_state(index); });
@@ -352,6 +357,7 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   });
   daemon->run_until([&] { return is_stopped || daemon->is_stop_forced(); });
   threads->stop_threads();
+  keeper->stop_thread();
   connections = pack_connections(exporter);
   daemon->get_signals().receive_signals();
   if (daemon->must_exit()) store_connections(std::exchange(connections, nullptr));

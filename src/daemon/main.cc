@@ -5,7 +5,6 @@
 #include "daemon/config_check.h"
 #include "daemon/daemons.h"
 #include "frontend/exporter/connection_keeper.h"
-#include "frontend/exporter/keeper_channel.h"
 #include "os/command_output.h"
 #include "os/process.h"
 
@@ -25,11 +24,10 @@ CommandResult run_daemon(bool is_node, const std::string& config_path, bool is_c
 int main(int argument_count, char** arguments) {
   umask(S_IRWXG | S_IRWXO);
   remora::raise_descriptor_limit();
-  if (argument_count == 3 && arguments[1] == remora::KeeperChannel::kCommand) {
+  if (argument_count == 3 && arguments[1] == remora::kKeeperCommand) {
     const absl::Status status = remora::run_connection_keeper(arguments[2]);
     return status.ok() ? 0 : remora::print_result(status, /*is_json=*/false);
   }
-  remora::KeeperChannel::is_enabled = true;
   std::string name;
   std::string config_path;
   bool is_check_only = false;

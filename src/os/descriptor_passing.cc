@@ -1,6 +1,6 @@
 #include "os/descriptor_passing.h"
 
-#include <sys/socket.h>
+#include <fcntl.h>
 
 #include <array>
 
@@ -17,38 +17,15 @@ struct ControlBuffer {
   int* get_descriptors() { return reinterpret_cast<int*>(CMSG_DATA(get_header())); }
 };
 
-}  // namespace
-
-absl::Status send_with_descriptors(int socket, Bytes bytes,
-                                   std::span<const SharedDescriptor> descriptors) {
-  REMORA_CHECK_LE(descriptors.size(), kMaxDescriptorsPerMessage);
-  ControlBuffer control;
-  cmsghdr& header = *control.get_header();
-  header.cmsg_len = CMSG_LEN(descriptors.size() * sizeof(int));
-  header.cmsg_level = SOL_SOCKET;
-  header.cmsg_type = SCM_RIGHTS;
-  std::ranges::transform(descriptors, control.get_descriptors(), &FileDescriptor::get);
-  iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};
-  const msghdr message{.msg_iov = &vector,
-                       .msg_iovlen = 1,
-                       .msg_control = &control,
-                       .msg_controllen = descriptors.empty() ? 0 : header.cmsg_len};
-  const ssize_t sent_bytes = sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent_bytes < 0) return make_errno_status("sendmsg");
-  if (std::cmp_equal(sent_bytes, bytes.size())) return absl::OkStatus();
-  return absl::ResourceExhaustedError(
-      fmt::format("the socket accepted {} of {} bytes", sent_bytes, bytes.size()));
-}
-
-absl::StatusOr<size_t> receive_with_descriptors(int socket, MutableBytes bytes,
-                                                std::vector<SharedDescriptor>& descriptors) {
+absl::StatusOr<size_t> receive_with_flags(int socket, MutableBytes bytes,
+                                          std::vector<SharedDescriptor>& descriptors, int flags) {
   ControlBuffer control;
   iovec vector{bytes.data(), bytes.size()};
   msghdr message{.msg_iov = &vector,
                  .msg_iovlen = 1,
                  .msg_control = &control,
                  .msg_controllen = sizeof control};
-  const ssize_t size_bytes = recvmsg(socket, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  const ssize_t size_bytes = recvmsg(socket, &message, flags | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (size_bytes < 0) {
     if (errno == EAGAIN) return 0;
     return make_errno_status("recvmsg");
@@ -64,6 +41,51 @@ absl::StatusOr<size_t> receive_with_descriptors(int socket, MutableBytes bytes,
   }
   if (size_bytes == 0) return absl::UnavailableError("connection closed by the peer");
   return size_bytes;
+}
+
+}  // namespace
+
+absl::StatusOr<FileDescriptor> duplicate_descriptor(const FileDescriptor& descriptor) {
+  FileDescriptor duplicate(fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0));
+  if (!duplicate.is_open()) return make_errno_status("cannot duplicate a descriptor");
+  return duplicate;
+}
+
+absl::Status send_with_descriptors(int socket, Bytes bytes,
+                                   std::span<const SharedDescriptor> descriptors) {
+  mmsghdr call{};
+  return send_with_descriptors(socket, bytes, descriptors, call);
+}
+
+absl::Status send_with_descriptors(int socket, Bytes bytes,
+                                   std::span<const SharedDescriptor> descriptors, mmsghdr& call) {
+  REMORA_CHECK_LE(descriptors.size(), kMaxDescriptorsPerMessage);
+  ControlBuffer control;
+  cmsghdr& header = *control.get_header();
+  header.cmsg_len = CMSG_LEN(descriptors.size() * sizeof(int));
+  header.cmsg_level = SOL_SOCKET;
+  header.cmsg_type = SCM_RIGHTS;
+  std::ranges::transform(descriptors, control.get_descriptors(), &FileDescriptor::get);
+  iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};
+  call.msg_hdr = {.msg_iov = &vector,
+                  .msg_iovlen = 1,
+                  .msg_control = &control,
+                  .msg_controllen = descriptors.empty() ? 0 : header.cmsg_len};
+  if (sendmmsg(socket, &call, 1, MSG_DONTWAIT | MSG_NOSIGNAL) < 0)
+    return make_errno_status("sendmmsg");
+  if (call.msg_len == bytes.size()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("the socket accepted {} of {} bytes", call.msg_len, bytes.size()));
+}
+
+absl::StatusOr<size_t> receive_with_descriptors(int socket, MutableBytes bytes,
+                                                std::vector<SharedDescriptor>& descriptors) {
+  return receive_with_flags(socket, bytes, descriptors, /*flags=*/0);
+}
+
+absl::StatusOr<size_t> peek_with_descriptors(int socket, MutableBytes bytes,
+                                             std::vector<SharedDescriptor>& descriptors) {
+  return receive_with_flags(socket, bytes, descriptors, MSG_PEEK);
 }
 
 }  // namespace remora

@@ -38,11 +38,6 @@ uint64_t get_socket_cookie(int descriptor) {
   return getsockopt(descriptor, SOL_SOCKET, SO_COOKIE, &cookie, &size_bytes) == 0 ? cookie : 0;
 }
 
-bool has_privileged_peer(int connection) {
-  const absl::StatusOr<ucred> peer = get_peer(connection);
-  return peer.ok() && (peer->uid == 0 || peer->uid == geteuid());
-}
-
 absl::Status check_peer_holds_lock(const std::string& socket_path, int connection) {
   REMORA_ASSIGN_OR_RETURN(const ucred peer, get_peer(connection));
   const std::string link_path = get_link_path(socket_path);
@@ -54,6 +49,11 @@ absl::Status check_peer_holds_lock(const std::string& socket_path, int connectio
 }
 
 }  // namespace
+
+bool has_privileged_peer(int connection) {
+  const absl::StatusOr<ucred> peer = get_peer(connection);
+  return peer.ok() && (peer->uid == 0 || peer->uid == geteuid());
+}
 
 absl::Status reserve_socket(const std::string& socket_path, const std::string& pid_path) {
   remove_socket_reservation(socket_path);

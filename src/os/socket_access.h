@@ -15,6 +15,9 @@
 
 namespace remora {
 
+// True if the peer is root or this process's user.
+bool has_privileged_peer(int connection);
+
 // The pid file need not exist yet.
 absl::Status reserve_socket(const std::string& socket_path, const std::string& pid_path);
 // If the socket still exists, only root and the daemon's user can use it afterwards.

@@ -1,12 +1,9 @@
-"""A paused vhost-user guest whose attachment has ended, across a crash of its daemon."""
-
-import time
+"""A vhost-user guest whose attachment has ended, across a crash of its daemon."""
 
 import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd
-from tests.support.known_bugs import expect_bug
 from tests.support.vhost_user import (COMMAND_READ, COMMAND_WRITE, FEATURE_VERSION_1,
                                       VhostUserClient, VhostUserRing)
 from tests.support.volume import Volume
@@ -14,12 +11,6 @@ from tests.support.waiting import TIMEOUT_S, wait_until
 
 BLOCK = b"x" * BLOCK_BYTES
 FEATURE_LOG_ALL = 1 << 26
-
-
-def wait_until_saved(nbd_uri):
-    """The volume's thread saves a stopped connection after 2 ms, and so before this handshake."""
-    time.sleep(0.002)
-    connect_nbd(nbd_uri)
 
 
 @pytest.mark.parametrize("resumes_during_outage", [False, True])
@@ -36,12 +27,7 @@ def test_resumed_write_is_answered(cluster, steps, may_return, resumes_during_ou
     client.start_ring()
     client.write(0, bytes(BLOCK_BYTES))
     destination_uri = volume.prepare_migration("host1")
-
-    def pause_guest():
-        client.stop_ring()
-        wait_until_saved(addresses["nbd_uri"])
-
-    actions = {"pause": pause_guest,
+    actions = {"pause": client.stop_ring,
                "migrate": lambda: volume.migrate("host1"),
                "write": lambda: connect_nbd(destination_uri).pwrite(BLOCK, BLOCK_BYTES),
                "fence": lambda: volume.attach("host2", is_forced=True),
@@ -70,7 +56,6 @@ def test_guest_that_the_keeper_paused_takes_the_volume_back(cluster, resumes_dur
     ring.connect()
     ring.start(FEATURE_VERSION_1 | FEATURE_LOG_ALL)
     volume.prepare_migration("host1")
-    wait_until_saved(addresses["nbd_uri"])
     cluster.kill("host0")
     ring.stop()
     volume.migrate("host1")
@@ -91,7 +76,6 @@ def test_guest_that_ran_during_the_outage_does_not_take_the_volume_back(cluster)
     ring.connect()
     ring.start(FEATURE_VERSION_1 | FEATURE_LOG_ALL)
     volume.prepare_migration("host1")
-    wait_until_saved(addresses["nbd_uri"])
     cluster.kill("host0")
     volume.migrate("host1")
     cluster.restart("host0")
@@ -133,7 +117,6 @@ def test_resumed_write_fails_after_a_deletion_during_the_outage(cluster):
     ring.connect()
     ring.start()
     ring.stop()
-    wait_until_saved(addresses["nbd_uri"])
     cluster.kill("host0")
     volume.run("detach", "--force")
     volume.run("delete", "--force")
@@ -144,15 +127,50 @@ def test_resumed_write_fails_after_a_deletion_during_the_outage(cluster):
     assert ring.take_completion() == (0, 1)
 
 
-def test_running_guest_reconnects_after_a_fence_during_the_outage(cluster):
-    """G59: without a connection, its requests wait instead of failing."""
+def start_running_guest(cluster):
     volume = Volume(cluster, "db", MIB)
-    socket_path = volume.run("attach", "--host host0")["vhost_user_socket"]
-    client = VhostUserClient(socket_path)
+    client = VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"])
     client.start_ring()
     client.write(0, BLOCK)
+    return volume, client
+
+
+def test_running_guests_requests_fail_after_a_fence_during_the_outage(cluster):
+    """G59"""
+    volume, client = start_running_guest(cluster)
     cluster.kill("host0")
-    volume.attach("host2", is_forced=True)
+    client.start_write(0, bytes(BLOCK_BYTES))
+    uri = volume.attach("host2", is_forced=True)
     cluster.restart("host0")
-    with expect_bug("G59", OSError):
-        VhostUserClient(socket_path)
+    with pytest.raises(OSError, match="status=1"):
+        client.wait_for_completion()
+    assert connect_nbd(uri).pread(BLOCK_BYTES, 0) == BLOCK
+
+
+def test_guest_that_got_an_error_before_the_crash_does_not_take_the_volume_back(cluster):
+    volume, client = start_running_guest(cluster)
+    volume.prepare_migration("host1")
+    volume.migrate("host1")
+    with pytest.raises(OSError, match="status=1"):
+        client.write(0, BLOCK)
+    cluster.kill("host0")
+    client.stop_ring()
+    client.start_ring()
+    cluster.restart("host0")
+    with pytest.raises(OSError, match="status=1"):
+        client.write(0, BLOCK)
+    assert volume.get_status()["owner"] == "host1"
+
+
+def test_resumed_guest_takes_the_volume_back_after_a_crash_during_its_abort(cluster):
+    volume, client = start_running_guest(cluster)
+    volume.prepare_migration("host1")
+    client.stop_ring()
+    volume.migrate("host1")
+    volume.wait_for_status(lambda status: status["owner"] == "host1", "the new owner")
+    cluster.run("dev pause host1")
+    client.start_ring()
+    cluster.kill("host0")
+    cluster.run("dev resume host1")
+    cluster.restart("host0")
+    assert client.read(0, BLOCK_BYTES) == BLOCK

@@ -11,7 +11,6 @@ from tests.integration.test_space import write_until_stalled
 from tests.support.cluster import KIB, MIB
 from tests.support.guest import (BLOCK_BYTES, Guest, connect_nbd, create_filled_guest,
                                  is_command_complete)
-from tests.support.known_bugs import expect_bug
 from tests.support.nbd_handle import NbdHandle
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -63,16 +62,16 @@ def test_reload_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
 
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
-def test_write_that_is_resent_after_a_crash_keeps_a_later_zeroing(cluster):
+def test_unanswered_write_takes_effect_after_a_crash_only_if_the_client_resends_it(cluster):
+    """L55: NBD cannot distinguish a resent write from a new one."""
     other_guest, volume, _writer, _ = zero_inside_a_write_that_waits_for_space(cluster)
     cluster.kill("host0")
     cluster.restart("host0")
     connect_nbd(other_guest.uri).trim(88 * MIB, 0)
     handle = connect_nbd(volume.attach("host0"))
+    assert handle.pread(512, 0) == bytes(512)
     handle.pwrite(b"x" * 32 * MIB, 0)
-    data = handle.pread(512, 0)
-    with expect_bug("L55"):
-        assert data == bytes(512)
+    assert handle.pread(32 * MIB, 0) == b"x" * 32 * MIB
 
 
 def reload_and_overwrite(cluster, observer):

@@ -1,4 +1,4 @@
-"""L55: a planned restart repeats only the uncommitted blocks of an unanswered write."""
+"""L55: a restarted daemon repeats only the uncommitted blocks of an unanswered write."""
 
 import pytest
 
@@ -11,8 +11,12 @@ from tests.support.waiting import wait_until
 OFFSET_BYTES, SIZE_BYTES = 512, 3 * BLOCK_BYTES
 
 
-@pytest.mark.parametrize("request_kind", ["nbd-write", "nbd-zero", "vhost-user-write"])
-def test_restarts_keep_a_write_inside_one_that_waits_for_its_partial_block(cluster, request_kind):
+@pytest.mark.cluster(nodes=4)
+@pytest.mark.parametrize("request_kind, is_crash", [
+    ("nbd-write", False), ("nbd-zero", False), ("vhost-user-write", False),
+    ("vhost-user-write", True)])
+def test_restarts_keep_a_write_inside_one_that_waits_for_its_partial_block(cluster, request_kind,
+                                                                           is_crash):
     guest = create_filled_guest(cluster, MIB)
     hosts = guest.volume.wait_until_converged()["replica_hosts"]
     # The read of block 0 waits for the spare, or until the block is overwritten.
@@ -34,8 +38,13 @@ def test_restarts_keep_a_write_inside_one_that_waits_for_its_partial_block(clust
                description="the commit of block 1")
     guest.write(BLOCK_BYTES)
 
-    cluster.reload("host0")
+    if is_crash:
+        cluster.kill("host0")
+    else:
+        cluster.reload("host0")
     cluster.restart("host0")
+    if is_crash:
+        guest.connect(guest.uri)
     guest.write(0)
     cluster.restart(*spare_hosts)
     if request_kind == "vhost-user-write":

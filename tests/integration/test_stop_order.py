@@ -31,6 +31,7 @@ class Supervisor:
         self._socket.bind("\0" + self._socket_name)
         self._socket.settimeout(TIMEOUT_S)
         self._stored_descriptor = None
+        self._log = cleanup.enter_context((cluster.directory / "logs" / "host0.log").open("a"))
 
     def start_daemon(self):
         script = 'exec "$@"'
@@ -38,7 +39,7 @@ class Supervisor:
             script = f"export LISTEN_FDS=1 LISTEN_PID=$$; {script} 3<&0 </dev/null"
         process = self._cleanup.enter_context(subprocess.Popen(
             ["sh", "-c", script, "sh", BUILD_DIRECTORY / "remora", "node", "--config",
-             self.config_path], stdin=self._stored_descriptor,
+             self.config_path], stdin=self._stored_descriptor, stdout=self._log, stderr=self._log,
             env=os.environ | {"NOTIFY_SOCKET": "@" + self._socket_name, "MALLOC_PERTURB_": "165"}))
         self._cleanup.callback(process.kill)
         return process

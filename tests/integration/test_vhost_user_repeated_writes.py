@@ -5,7 +5,6 @@ import pytest
 
 from tests.support.cluster import KIB, MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest, is_command_complete
-from tests.support.known_bugs import expect_bug
 from tests.support.vhost_user import COMMAND_GET_ID, COMMAND_WRITE, VhostUserRing
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -57,18 +56,14 @@ def test_reload_keeps_a_zeroing_of_a_write_that_awaits_capacity(cluster, first_s
 
 
 @pytest.mark.cluster(nodes=3)
-def test_reconnection_after_a_crash_keeps_a_later_write(cluster):
+def test_write_that_is_repeated_after_a_crash_keeps_a_later_write(cluster):
     ring, uri = start_uncommitted_write(Volume(cluster, "db", MIB), 0)
     cluster.kill("host0")
     cluster.run("dev resume host2")
     cluster.restart("host0")
     observer = connect_nbd(uri)
-    was_adopted = observer.pread(512, 0) == b"x" * 512
+    assert observer.pread(512, 0) == b"x" * 512
     observer.pwrite(b"z" * BLOCK_BYTES, 0)
-    ring.connect()
-    ring.send_inflight_region()
-    ring.start()
     wait_until(ring.has_completion, description="the repeated write")
-    data = observer.pread(512, 0)
-    with expect_bug("L65", is_deterministic=was_adopted):
-        assert not was_adopted or data == b"z" * 512
+    assert ring.take_completion() == (0, 0)
+    assert observer.pread(512, 0) == b"z" * 512

@@ -1,17 +1,24 @@
-"""Crashes and stops of a daemon while its vhost-user guest migrates or is paused."""
+"""Crashes and stops of a daemon under a real guest."""
 
+import os
+import signal
 import time
 
 import pytest
 
+from tests.integration import test_stop_order
+from tests.qemu import test_libvirt
 from tests.qemu.cluster_guest import ClusterGuest
 from tests.qemu.disks import read_block, write_block
-from tests.qemu.keeper import kill_daemon_and_keeper, list_keeper_ids
 from tests.qemu.test_dirty_log import Migration
 from tests.support.cluster import MIB, Cluster
-from tests.support.guest import connect_nbd
+from tests.support.keeper import kill_daemon_and_keeper, list_keeper_ids, wait_for_single_keeper
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
+
+site, error_policy, cleanup = test_libvirt.site, test_libvirt.error_policy, test_stop_order.cleanup
+needs_libvirt = test_libvirt.pytestmark
+WRITE_COMMAND = "yes | dd of=/dev/vdb bs=4096 count=1 iflag=fullblock oflag=direct"
 
 
 def wait_for_daemon_exit(cluster):
@@ -80,9 +87,6 @@ def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machi
     machine = ClusterGuest(machines, [volume], "vhost-user", "host0").machine
     write_block(machine, "vdb", "initial")
     machine.monitor.call("stop")
-    # The volume's thread saves a connection 2 ms after its last message, and so before this read.
-    time.sleep(0.002)
-    connect_nbd(volume.attach("host0")).pread(512, 0)
     stop_daemon(cluster, "host0")
     wait_for_daemon_exit(cluster)
     machine.monitor.call("cont")
@@ -91,3 +95,77 @@ def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machi
     cluster.kill("host0")
     cluster.restart("host0")
     assert read_block(machine, "vdb") == "resumed"
+
+
+def test_memory_is_correct_if_a_supervised_daemon_is_killed_with_its_keeper(cluster, machines,
+                                                                            cleanup):
+    """L13"""
+    supervisor = test_stop_order.Supervisor(cluster, cleanup)
+    process = supervisor.start_ready_daemon()
+    wait_until(lambda: cluster.get_host("host0")["is_up"], description="host0 to be up")
+    migration = Migration(cluster, machines)
+    supervisor.wait_for_notification(b"FDSTORE=1")
+    with migration.run_with_unread_log():
+        process.send_signal(signal.SIGSTOP)
+        os.kill(wait_for_single_keeper(cluster, "host0"), signal.SIGKILL)
+        process.kill()
+        process.wait()
+        supervisor.start_ready_daemon()
+        migration.unload_drivers()
+    assert migration.count_stale_lines() == 0
+
+
+def test_keeper_exits_with_the_last_guest_of_a_stopped_daemon(cluster, machines):
+    """G49: with KillMode=process, systemd does not end it."""
+    machine = ClusterGuest(machines, [Volume(cluster, "vdb", MIB)], "vhost-user", "host0").machine
+    write_block(machine, "vdb", "initial")
+    cluster.terminate("host0")
+    wait_for_daemon_exit(cluster)
+    wait_for_single_keeper(cluster, "host0")
+    machine.kill()
+    wait_until(lambda: not list_keeper_ids(cluster, "host0"), description="the keeper to exit")
+
+
+@needs_libvirt
+@pytest.mark.parametrize("frontend", ["vhost-user"])
+def test_domain_that_was_suspended_during_an_outage_can_be_restored(site):
+    """G16"""
+    write_block(site.source, "vdb", "initial")
+    site.deployment.kill("host0")
+    writer_id = site.source.start_command(WRITE_COMMAND)
+    wait_until(lambda: site.source.run_command("cat /sys/block/vdb/inflight").split(),
+               lambda counts: counts == ["0", "1"], "the write to be in flight")
+    site.source.run_domain_command("suspend")
+    site.deployment.start("host0")
+    site.deployment.wait_until_up("host0")
+    site.volumes[0].attach("host0")  # Waits for the takeover.
+    for command in ("managedsave", "start", "resume"):
+        site.source.run_domain_command(command)
+    site.source.wait_for_agent()
+    site.source.wait_for_command(writer_id)
+    assert read_block(site.source, "vdb") == ("y\n" * 2048).rstrip()
+
+
+@needs_libvirt
+@pytest.mark.parametrize("frontend", ["nbd"])
+def test_nbd_domain_pauses_at_a_crash_and_keeps_its_writes(site):
+    """G16: libvirt 9.0 cannot make QEMU wait for a reconnection."""
+    write_block(site.source, "vdb", "initial")
+    site.deployment.kill("host0")
+    # The delay lets the agent answer before the pause.
+    reader_id = site.source.start_command(
+        "sleep 2; dd if=/dev/vdb of=/dev/null bs=4096 count=1 iflag=direct")
+    wait_until(lambda: not site.source.is_running(), description="a pause on an I/O error")
+    site.deployment.start("host0")
+    site.deployment.wait_until_up("host0")
+
+    def resume_domain():
+        if not site.source.is_running():
+            site.source.run_domain_command("resume")
+        time.sleep(1)  # QEMU pauses again if it repeats the request before it has reconnected.
+        return site.source.is_running()
+
+    wait_until(resume_domain, description="QEMU to reconnect")
+    site.source.wait_for_command(reader_id)
+    assert read_block(site.source, "vdb") == "initial"
+    assert site.source.find_io_errors() == []

@@ -9,9 +9,9 @@ import pytest
 
 from tests.qemu.cluster_guest import ClusterGuest
 from tests.qemu.disks import read_block, write_block
-from tests.qemu.keeper import kill_daemon_and_keeper
 from tests.support.cluster import GIB, MIB
 from tests.support.guest import connect_nbd
+from tests.support.keeper import kill_daemon_and_keeper
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -32,7 +32,7 @@ class Migration:
         self.destination = guest.start_destination("host1")
 
     @contextmanager
-    def run_with_unread_log(self):
+    def run_with_unread_log(self, on_log_start=lambda: None):
         """The block runs with the migration stream suspended. Half of the guest's buffer has been
         sent, and only the dirty log says that a direct read has replaced it since."""
         with socket.socket(socket.AF_UNIX) as listener, socket.socket(socket.AF_UNIX) as output:
@@ -48,6 +48,7 @@ class Migration:
                     assert (data := stream.recv(MIB))
                     output.sendall(data)
                     line_count += data.count(INITIAL_LINE.encode())
+                on_log_start()
                 self.source.run_command(
                     f"fio --name=read --filename=/dev/vdb --direct=1 --bs={BUFFER_BYTES} "
                     "--iomem=mmapshared:/tmp/buffer")

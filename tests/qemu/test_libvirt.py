@@ -9,13 +9,13 @@ from contextlib import contextmanager
 import pytest
 
 from tests.qemu.disks import assert_disk_rejects_requests, read_block, write_block
-from tests.qemu.keeper import kill_daemon_and_keeper
 from tests.qemu.libvirt import make_domain_xml, run_libvirt_host
 from tests.qemu.machine import FRONTENDS
 from tests.qemu.write_load import WriteLoad, verify_file_system
 from tests.support.cluster import MIB, CommandError
 from tests.support.deployment import create_deployment, start_cluster
 from tests.support.guest import connect_nbd
+from tests.support.keeper import kill_daemon_and_keeper
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 

@@ -1,168 +1,129 @@
 #include "frontend/exporter/connection_keeper.h"
 
-#include <linux/sockios.h>
 #include <spdlog/spdlog.h>
-#include <sys/ioctl.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "base/status_macros.h"
-#include "frontend/exporter/socket_export.h"
-#include "network/sockets.h"
-#include "os/process.h"
+#include "frontend/exporter/connection_store.h"
+#include "frontend/exporter/standby_server.h"
+#include "network/socket_listener.h"
+#include "os/socket_access.h"
 #include "os/system_error.h"
 
 namespace remora {
 namespace {
 
-constexpr Duration kReturnInterval = 100ms;
+// Bounds the delay of a control message after a crash, and that of the next daemon's start.
+constexpr Duration kPollInterval = 20ms;
 
-// True if the peer has closed `socket`, and nothing is left to read.
-bool is_at_end(const FileDescriptor& socket) {
-  std::byte unused{};
-  const ssize_t size_bytes = recv(socket.get(), &unused, sizeof unused, MSG_PEEK | MSG_DONTWAIT);
-  return size_bytes == 0 || (size_bytes < 0 && errno != EAGAIN);
-}
-
-// Has only a size. It gets no request, because of ExportContext::executes_requests.
-class UnavailableDevice final : public BlockDevice {
+class ConnectionKeeper {
  public:
-  void set_size_bytes(uint64_t size_bytes) { size_bytes_ = size_bytes; }
-
-  uint64_t get_size_bytes() const override { return size_bytes_; }
-  void read(uint64_t /*offset_bytes*/, Buffer /*destination*/, Completion /*done*/) override {}
-  void write(uint64_t /*offset_bytes*/, Buffer /*data*/, Completion /*done*/) override {}
-  void write_zeroes(uint64_t /*offset_bytes*/, uint64_t /*size_bytes*/,
-                    Completion /*done*/) override {}
-  void get_extents(uint64_t /*offset_bytes*/, uint64_t /*size_bytes*/,
-                   ExtentsCompletion /*done*/) override {}
-  void handle_guest_event(GuestEvent /*event*/) override {}
-
- private:
-  uint64_t size_bytes_ = 0;
-};
-
-// The connection is either in `server_`, or in `saved_state_` while a daemon may take it.
-class KeptConnection {
- public:
-  KeptConnection(Reactor& reactor, const std::string& socket_directory,
-                 SharedDescriptor saved_state)
-      : socket_directory_(socket_directory),
-        saved_state_(std::move(saved_state)),
-        context_{"", device_,
-                 [this, &reactor] {
-                   reactor.defer(lifetime_.guard([this] { server_.update_sessions(); }));
-                 },
-                 [this](GuestStart start) { report_guest_start(socket_path_, start); }},
-        server_(reactor, context_) {
-    context_.executes_requests = false;
+  ConnectionKeeper(Reactor& reactor, std::string socket_directory, ConnectionStore& store,
+                   uint64_t number)
+      : reactor_(reactor),
+        socket_directory_(std::move(socket_directory)),
+        store_(store),
+        number_(number) {
+    std::atomic<uint64_t>& running_number = coordination_.running_keeper_number;
+    for (uint64_t previous = 0;
+         previous < number && !running_number.compare_exchange_weak(previous, number);) {
+    }
+    poll_state();
   }
 
-  // Call it periodically. Returns false once the connection is closed or has been returned.
-  bool update_connection() {
-    const absl::Status status = saved_state_ ? resume_unless_taken() : offer_to_daemon();
-    if (!status.ok()) spdlog::error("closing a connection: {}", std::string(status.message()));
-    return status.ok() && (saved_state_ || server_.get_connection_count() > 0);
+  void send_store(const FileDescriptor& connection) const {
+    if (has_privileged_peer(connection.get()))
+      send_with_descriptors(connection.get(), view_struct(std::byte{}), {&store_.get_handle(), 1})
+          .IgnoreError();
   }
 
  private:
-  absl::Status resume_unless_taken() {
-    if (daemon_socket_.is_open() && !is_at_end(daemon_socket_)) return absl::OkStatus();
-    REMORA_ASSIGN_OR_RETURN(SuspendedExports exports,
-                            unpack_exports(*std::exchange(saved_state_, {})));
-    for (auto& [id, suspended] : exports) {
-      attachment_id_ = id;
-      device_.set_size_bytes(suspended.device_bytes);
-      socket_path_ = get_socket_prefix(socket_directory_, id) + SocketExport::kVhostUserSuffix;
-      context_.name = socket_path_;
-      for (auto& state : suspended.vhost_connections) server_.resume_session(std::move(state));
+  void poll_state() {
+    timer_.start(kPollInterval, [this] { poll_state(); });
+    if (coordination_.running_keeper_number > number_) return reactor_.stop();
+    if (is_daemon_expected()) {
+      server_.reset();
+      owner_lock_ = {};
+      return;
     }
-    return absl::OkStatus();
+    if (!server_) start_serving();
+    if (server_ && !server_->has_connections()) reactor_.stop();
   }
 
-  absl::Status offer_to_daemon() {
-    absl::StatusOr<FileDescriptor> socket = open_unix_connection(socket_path_);
-    if (!socket.ok()) return absl::OkStatus();
-    daemon_socket_ = *std::move(socket);
-    SuspendedExports exports;
-    exports[attachment_id_].device_bytes = device_.get_size_bytes();
-    exports[attachment_id_].vhost_connections = server_.suspend_sessions();
-    REMORA_ASSIGN_OR_RETURN(saved_state_, pack_exports(std::move(exports)));
-    const vhost::Message offer{.header = {vhost::kResumeKeptConnection},
-                               .descriptors = {saved_state_}};
-    if (!vhost::send_message(daemon_socket_.get(), offer).ok()) daemon_socket_ = {};
-    return absl::OkStatus();
+  bool is_daemon_expected() const {
+    return !std::unique_lock(coordination_.daemon_mutex, std::try_to_lock) ||
+           std::chrono::steady_clock::now() < coordination_.restart_deadline.load();
   }
 
-  const std::string& socket_directory_;
-  AttachmentId attachment_id_;
-  std::string socket_path_;
-  SharedDescriptor saved_state_;
-  FileDescriptor daemon_socket_;
-  UnavailableDevice device_;
-  ExportContext context_;
-  vhost::Server server_;
-  Lifetime lifetime_;
+  void start_serving() {
+    std::unique_lock lock(coordination_.owner_mutex, std::try_to_lock);
+    if (!lock) return;
+    auto records = store_.load_connections();
+    if (!records.ok()) {
+      if (!std::exchange(has_logged_failure_, true))
+        spdlog::error("cannot load the connections: {}", std::string(records.status().message()));
+      return;
+    }
+    spdlog::info("no daemon runs; keeping connection_count={}", records->size());
+    owner_lock_ = std::move(lock);
+    server_.emplace(reactor_, socket_directory_);
+    for (auto& record : *records) server_->add_connection(std::move(record));
+  }
+
+  Reactor& reactor_;
+  const std::string socket_directory_;
+  ConnectionStore& store_;
+  ConnectionStore::Coordination& coordination_ = store_.get_coordination();
+  const uint64_t number_;
+  std::unique_lock<RobustMutex> owner_lock_;
+  std::optional<StandbyServer> server_;
+  Timer timer_{reactor_};
+  bool has_logged_failure_ = false;
 };
 
-// Waits until the next daemon has read the restart state, or the supervisor has closed it unread.
-// In that case Linux sets ECONNRESET on `peer` before it empties the queue.
-bool wait_for_planned_restart(const FileDescriptor& peer) {
-  while (true) {
-    int unread_bytes = 0;
-    ioctl(peer.get(), SIOCOUTQ, &unread_bytes);
-    pollfd event{.fd = peer.get()};
-    poll(&event, 1, unread_bytes == 0 ? 0 : static_cast<int>(kReturnInterval / 1ms));
-    if ((event.revents & POLLERR) != 0) return false;
-    if (unread_bytes == 0) return true;
+absl::Status keep_connections(const std::string& socket_directory) {
+  uint64_t number = 0;
+  std::vector<SharedDescriptor> descriptors;
+  REMORA_RETURN_IF_ERROR(
+      receive_with_descriptors(STDIN_FILENO, view_mutable_struct(number), descriptors).status());
+  if (descriptors.size() != 2) {
+    return absl::InvalidArgumentError(
+        fmt::format("stdin has descriptor_count={}, expected 2", descriptors.size()));
   }
-}
-
-// Returns the connections to continue, once the daemon has ended.
-std::vector<SharedDescriptor> receive_states() {
-  std::vector<SharedDescriptor> states;
-  while (true) {
-    pollfd channel{.fd = STDIN_FILENO, .events = POLLIN};
-    wait_until_readable({&channel, 1}, 1h);
-    std::erase_if(states, [](const SharedDescriptor& state) { return is_at_end(*state); });
-    KeeperChannel::MessageType type{};
-    std::vector<SharedDescriptor> descriptors;
-    if (!receive_with_descriptors(channel.fd, view_mutable_struct(type), descriptors).ok())
-      return states;
-    if (descriptors.empty()) continue;
-    if (type == KeeperChannel::MessageType::kRestartStatePeer) {
-      if (wait_for_planned_restart(*descriptors.front())) states.clear();
-      return states;
-    }
-    states.push_back(descriptors.front());
-  }
+  REMORA_ASSIGN_OR_RETURN(const auto store, ConnectionStore::open(descriptors[0]));
+  REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, duplicate_descriptor(*descriptors[1]));
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  ConnectionKeeper keeper(*reactor, socket_directory, *store, number);
+  // Without an address, the listener does not delete the path, which a newer keeper may have.
+  const SocketListener listener(
+      *reactor, std::move(socket), /*address=*/"", /*handshakes=*/nullptr,
+      [&](const Connection& connection) { keeper.send_store(connection.socket); });
+  reactor->run();
+  return absl::OkStatus();
 }
 
 }  // namespace
 
-absl::Status run_connection_keeper(const std::string& socket_directory) {
+void publish_keeper_socket(const std::string& socket_path) {
+  std::ignore = std::rename((socket_path + kTemporaryKeeperSuffix).c_str(), socket_path.c_str());
+}
+
+absl::Status run_connection_keeper(const std::string& socket_path) {
+  publish_keeper_socket(socket_path);
   const pid_t child_pid = fork();
   if (child_pid != 0) return child_pid > 0 ? absl::OkStatus() : make_errno_status("fork");
   prctl(PR_SET_NAME, "remora-keeper");
+  // A SIGHUP to the whole unit reloads the daemon, and must not end the keeper.
+  std::signal(SIGHUP, SIG_IGN);
   sigset_t signals;
   sigemptyset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ keeper %l: %v", spdlog::pattern_time_type::utc);
   spdlog::info("the connection keeper has pid={}", getpid());
-  std::vector<SharedDescriptor> states = receive_states();
-  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
-  std::list<KeptConnection> connections;
-  for (SharedDescriptor& state : states)
-    connections.emplace_back(*reactor, socket_directory, std::move(state));
-  Timer timer(*reactor);
-  while (true) {
-    connections.remove_if(std::not_fn(&KeptConnection::update_connection));
-    if (connections.empty()) return absl::OkStatus();
-    timer.start(kReturnInterval, [&] { reactor->stop(); });
-    reactor->run();
-  }
+  return keep_connections(std::filesystem::path(socket_path).parent_path());
 }
 
 }  // namespace remora

@@ -35,13 +35,13 @@ void report_guest_start(const std::string& vhost_user_socket, GuestStart start) 
 }
 
 SocketExport::SocketExport(Reactor& reactor, std::string volume_name, AttachmentId id,
-                           BlockDevice& device, KeeperChannel* keeper,
+                           BlockDevice& device, ConnectionStore& store,
                            IncomingVolume::Registry& incoming_volumes,
                            std::atomic<size_t>& total_connection_count,
                            Callback<void(SocketExport&)> on_destruction)
     : reactor_(reactor),
       id_(id),
-      keeper_(keeper),
+      store_(store),
       total_connection_count_(total_connection_count),
       on_destruction_(std::move(on_destruction)),
       context_{
@@ -49,7 +49,7 @@ SocketExport::SocketExport(Reactor& reactor, std::string volume_name, Attachment
           [this](GuestStart start) { report_guest_start(vhost_listener_->get_address(), start); }},
       incoming_volume_(incoming_volumes, reactor, id, context_),
       nbd_server_(context_),
-      vhost_server_(reactor, context_, keeper != nullptr ? this : nullptr) {
+      vhost_server_(reactor, context_, this) {
   context_.has_unhandled_close = [this] { return has_unhandled_close(/*min_socket_count=*/2); };
   context_.must_delay_first_mutation = [this] { return must_delay_first_mutation(); };
 }
@@ -110,9 +110,11 @@ void SocketExport::close_excluded_connections() {
 }
 
 SuspendedExport SocketExport::suspend_connections() {
-  SuspendedExport suspended{.attachment = read_attachment_(),
-                            .device_bytes = context_.device.get_size_bytes()};
-  suspended.vhost_connections = vhost_server_.suspend_sessions();  // Changes the attachment.
+  SuspendedExport suspended{.attachment = read_attachment()};
+  for (const auto& record : vhost_server_.suspend_sessions()) {  // Changes the attachment.
+    record->save_attachment(suspended.attachment);
+    record->set_suspended(true);
+  }
   for (const nbd::Session::State& session : nbd_server_.suspend_sessions()) {
     // This class created the stream.
     SocketStream::State stream = static_cast<SocketStream&>(*session.stream).extract_state();
@@ -123,17 +125,32 @@ SuspendedExport SocketExport::suspend_connections() {
   return suspended;
 }
 
-void SocketExport::resume_connections(SuspendedExport suspended) {
+void SocketExport::resume_connections(SuspendedExport suspended,
+                                      std::vector<vhost::ConnectionRecord::Pointer> records) {
   for (auto& [features, stream, repeated_requests] : suspended.nbd_connections) {
     access_.add_connection(nbd_listener_->get_address(), stream.socket);
     nbd_server_.resume_session(
         std::make_unique<SocketStream>(reactor_, std::move(stream), &nbd_quotas_), features,
         std::move(repeated_requests));
   }
-  for (auto& state : suspended.vhost_connections) {
-    access_.add_connection(vhost_listener_->get_address(), *state.socket);
-    vhost_server_.resume_session(std::move(state));
+  // The caller now restores the attachment's saved state. That includes the guest events of a
+  // suspended connection. Any other connection may have newer events, which must follow it.
+  for (auto& record : records) {
+    if (record->is_suspended()) {
+      resume_vhost_connection(std::move(record));
+    } else {
+      reactor_.defer(lifetime_.guard([this, record = std::move(record)]() mutable {
+        resume_vhost_connection(std::move(record));
+      }));
+    }
   }
+  update_connection_count();
+}
+
+void SocketExport::resume_vhost_connection(vhost::ConnectionRecord::Pointer record) {
+  access_.add_connection(vhost_listener_->get_address(), record->get_socket());
+  close_excluded_connections();
+  vhost_server_.resume_session(std::move(record));
   update_connection_count();
 }
 
@@ -154,19 +171,27 @@ size_t SocketExport::get_connection_count() const {
   return nbd_server_.get_connection_count() + vhost_server_.get_connection_count();
 }
 
-absl::StatusOr<SharedDescriptor> SocketExport::save_state(vhost::Session::State state) {
-  return keeper_->save_connection(id_, read_attachment_(), context_.device.get_size_bytes(),
-                                  std::move(state));
+absl::Status SocketExport::add_connection(vhost::ConnectionRecord& record) {
+  record.save_attachment(read_attachment());
+  return store_.add_connection(id_, record);
 }
 
-void SocketExport::handle_unkept_connection() {
-  if (std::ranges::none_of(vhost_server_.get_sessions(), &vhost::Session::needs_keeper))
-    keeper_->remove_attachment(id_);
+void SocketExport::save_attachment(vhost::ConnectionRecord& record) {
+  if (read_attachment_) record.save_attachment(read_attachment());
 }
 
-absl::Status SocketExport::resume_state(const FileDescriptor& saved_state) {
-  REMORA_ASSIGN_OR_RETURN(SuspendedExports exports, unpack_exports(saved_state));
-  resume_connections(std::move(exports[id_]));
+SuspendedAttachment SocketExport::read_attachment() {
+  SuspendedAttachment attachment = read_attachment_ ? read_attachment_() : SuspendedAttachment();
+  attachment.size_bytes = context_.device.get_size_bytes();
+  return attachment;
+}
+
+absl::Status SocketExport::resume_kept_connection(const FileDescriptor& restart_state) {
+  REMORA_ASSIGN_OR_RETURN(RestartState state, unpack_restart_state(restart_state));
+  for (auto& record : state.exports[id_].legacy_connections) {
+    REMORA_RETURN_IF_ERROR(add_connection(*record));
+    resume_vhost_connection(std::move(record));
+  }
   return absl::OkStatus();
 }
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "frontend/exporter/connection_store.h"
 #include "frontend/exporter/incoming_volume.h"
-#include "frontend/exporter/keeper_channel.h"
 #include "frontend/exporter/suspended_exports.h"
 #include "frontend/nbd/server.h"
 #include "frontend/vhost_user_blk/server.h"
@@ -25,15 +25,15 @@ void report_guest_start(const std::string& vhost_user_socket, GuestStart start);
 // One attachment's NBD and vhost-user-blk servers, and their sockets.
 class SocketExport final : public Export,
                            public SwitchoverListener,
-                           private vhost::Session::Keeper {
+                           private vhost::Session::Registry {
  public:
   static constexpr const char* kNbdSuffix = ".sock";
   static constexpr const char* kVhostUserSuffix = ".vblk";
 
   // The export adds its connections to `total_connection_count`. `on_destruction` may call
-  // suspend_connections(). `keeper` may be null.
+  // suspend_connections().
   SocketExport(Reactor& reactor, std::string volume_name, AttachmentId id, BlockDevice& device,
-               KeeperChannel* keeper, IncomingVolume::Registry& incoming_volumes,
+               ConnectionStore& store, IncomingVolume::Registry& incoming_volumes,
                std::atomic<size_t>& total_connection_count,
                Callback<void(SocketExport&)> on_destruction);
   ~SocketExport() override {
@@ -44,9 +44,11 @@ class SocketExport final : public Export,
   // Each socket's path is `path_prefix` and a suffix of 5 bytes.
   absl::Status listen(const std::string& path_prefix);
 
-  // Requests in flight may still take effect, and run again after resume_connections().
+  // Requests in flight may still take effect, and run again after resume_connections(). The
+  // vhost-user connections stay in the store.
   SuspendedExport suspend_connections();
-  void resume_connections(SuspendedExport suspended);
+  void resume_connections(SuspendedExport suspended,
+                          std::vector<vhost::ConnectionRecord::Pointer> records);
 
   ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
@@ -63,9 +65,11 @@ class SocketExport final : public Export,
  private:
   absl::StatusOr<std::unique_ptr<Listener>> create_listener(
       const std::string& path, SocketListener::AcceptCallback on_accept);
-  absl::StatusOr<SharedDescriptor> save_state(vhost::Session::State state) override;
-  absl::Status resume_state(const FileDescriptor& saved_state) override;
-  void handle_unkept_connection() override;
+  absl::Status add_connection(vhost::ConnectionRecord& record) override;
+  void save_attachment(vhost::ConnectionRecord& record) override;
+  absl::Status resume_kept_connection(const FileDescriptor& restart_state) override;
+  SuspendedAttachment read_attachment();
+  void resume_vhost_connection(vhost::ConnectionRecord::Pointer record);
   void close_excluded_connections();
   void schedule_update();
   void update_connection_count();
@@ -74,11 +78,11 @@ class SocketExport final : public Export,
 
   Reactor& reactor_;
   const AttachmentId id_;
-  KeeperChannel* const keeper_;
+  ConnectionStore& store_;
   std::atomic<size_t>& total_connection_count_;
   size_t added_connection_count_ = 0;
   Callback<void(SocketExport&)> on_destruction_;
-  Callback<SuspendedAttachment()> read_attachment_ = [] { return SuspendedAttachment(); };
+  Callback<SuspendedAttachment()> read_attachment_;
   ExportContext context_;
   IncomingVolume incoming_volume_;
   StreamQuotas nbd_quotas_;

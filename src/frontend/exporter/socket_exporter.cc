@@ -1,7 +1,5 @@
 #include "frontend/exporter/socket_exporter.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/status_macros.h"
 #include "frontend/exporter/socket_export.h"
 #include "os/socket_access.h"
@@ -22,62 +20,57 @@ void release_page_tables(Reactor& reactor, Instant deadline, Callback<void()> do
 
 }  // namespace
 
-SocketExporter::SocketExporter(std::string socket_directory, SuspendedExports suspended)
-    : socket_directory_(std::move(socket_directory)), keeper_(socket_directory_) {
-  for (auto& [id, entry] : suspended) add_suspended_export(id, std::move(entry));
-}
-
-void SocketExporter::add_suspended_export(AttachmentId id, SuspendedExport suspended) {
-  const std::scoped_lock lock(mutex_);
-  for (const vhost::Session::State& state : suspended.vhost_connections) {
-    if (!KeeperChannel::is_enabled || !state.needs_keeper) continue;
-    if (auto saved_state =
-            keeper_.save_connection(id, suspended.attachment, suspended.device_bytes, state);
-        saved_state.ok()) {
-      saved_states_.emplace(id, *std::move(saved_state));
-    } else {
-      spdlog::warn("cannot pass a connection of attachment {:016x} to the keeper: {}", id,
-                   std::string(saved_state.status().message()));
+absl::Status SocketExporter::load_connections() {
+  REMORA_ASSIGN_OR_RETURN(StandbyThread::Records records, store_.load_connections());
+  // An attachment gets the state that a planned stop has passed on, or else the newest saved one.
+  std::ranges::sort(records, std::greater(),
+                    [](const auto& record) { return record->load_attachment().save_time; });
+  for (const auto& record : records) {
+    suspended_.try_emplace(record->get_attachment_id(),
+                           SuspendedExport{.attachment = record->load_attachment().attachment});
+  }
+  for (auto& [id, suspended] : suspended_) {
+    for (auto& record : std::exchange(suspended.legacy_connections, {})) {
+      record->save_attachment(suspended.attachment);
+      REMORA_RETURN_IF_ERROR(store_.add_connection(id, *record));
+      records.push_back(std::move(record));
     }
   }
-  suspended_[id] = std::move(suspended);
+  if (records.empty()) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  standby_ =
+      std::make_unique<StandbyThread>(std::move(reactor), socket_directory_, std::move(records));
+  return absl::OkStatus();
+}
+
+StandbyThread::Records SocketExporter::take_connections(AttachmentId id) {
+  return standby_ ? standby_->take_connections(id) : StandbyThread::Records();
 }
 
 absl::StatusOr<SharedDescriptor> SocketExporter::pack_suspended_connections() {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(suspended_, [](const auto& entry) {
-    return entry.second.nbd_connections.empty() && entry.second.vhost_connections.empty();
-  });
-  if (suspended_.empty()) return nullptr;
-  // Their destruction revokes them, so that no connection is continued by two processes.
-  auto saved_states = std::exchange(saved_states_, {});
-  FileDescriptor peer;
-  auto restart_state = pack_exports(std::exchange(suspended_, {}), &peer);
-  if (!saved_states.empty() &&
-      (!restart_state.ok() || keeper_.send_restart_state_peer(std::move(peer)).ok())) {
-    for (auto& [id, saved_state] : saved_states) saved_state.release_descriptor();
-  }
-  return restart_state;
+  if (suspended_.empty() && !store_.is_shared()) return nullptr;
+  return pack_restart_state({std::exchange(suspended_, {}), store_.get_handle()});
 }
 
 absl::StatusOr<std::unique_ptr<Export>> SocketExporter::create_export(
     EventLoop& loop, const std::string& volume_name, AttachmentId attachment_id,
     BlockDevice& device) {
   auto result = std::make_unique<SocketExport>(
-      dynamic_cast<Reactor&>(loop), volume_name, attachment_id, device,
-      KeeperChannel::is_enabled ? &keeper_ : nullptr, incoming_volumes_, connection_count_,
-      [this, attachment_id](SocketExport& destroyed) {
-        if (!keeps_connections_) keeper_.remove_attachment(attachment_id);
-        if (keeps_connections_ && destroyed.get_connection_count() > 0) {
-          add_suspended_export(attachment_id, destroyed.suspend_connections());
-        }
+      dynamic_cast<Reactor&>(loop), volume_name, attachment_id, device, store_, incoming_volumes_,
+      connection_count_, [this, attachment_id](SocketExport& destroyed) {
+        if (!keeps_connections_ || destroyed.get_connection_count() == 0) return;
+        SuspendedExport suspended = destroyed.suspend_connections();
+        store_.get_coordination().restart_deadline =
+            std::chrono::steady_clock::now() + kStandbyDelay;
+        const std::scoped_lock lock(mutex_);
+        suspended_[attachment_id] = std::move(suspended);
       });
   REMORA_RETURN_IF_ERROR(result->listen(get_socket_prefix(socket_directory_, attachment_id)));
   std::unique_lock lock(mutex_);
   auto entry = suspended_.extract(attachment_id);
-  saved_states_.erase(attachment_id);
   lock.unlock();
-  if (entry) result->resume_connections(std::move(entry.mapped()));
+  if (entry) result->resume_connections(std::move(entry.mapped()), take_connections(attachment_id));
   return result;
 }
 
@@ -90,10 +83,7 @@ DomainState SocketExporter::get_domain_state(AttachmentId id) const {
 std::map<AttachmentId, SuspendedAttachment> SocketExporter::list_suspended_attachments() const {
   std::map<AttachmentId, SuspendedAttachment> attachments;
   const std::scoped_lock lock(mutex_);
-  for (const auto& [id, suspended] : suspended_) {
-    attachments[id] = suspended.attachment;
-    attachments[id].size_bytes = suspended.device_bytes;
-  }
+  for (const auto& [id, suspended] : suspended_) attachments[id] = suspended.attachment;
   return attachments;
 }
 
@@ -105,12 +95,11 @@ void SocketExporter::set_suspended_state(AttachmentId id, const std::string& sta
 void SocketExporter::close_suspended_connections(VolumeId volume_id) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [id, suspended] : suspended_) {
-    if (suspended.attachment.volume_id == volume_id) keeper_.remove_attachment(id);
+    if (suspended.attachment.volume_id != volume_id) continue;
+    for (const auto& record : take_connections(id)) record->close_connection();
   }
   std::erase_if(suspended_,
                 [&](const auto& entry) { return entry.second.attachment.volume_id == volume_id; });
-  std::erase_if(saved_states_,
-                [&](const auto& entry) { return !suspended_.contains(entry.first); });
 }
 
 void SocketExporter::prepare_restart(Reactor& reactor, Callback<void()> done) {

@@ -6,8 +6,9 @@
 #include <mutex>
 #include <string>
 
+#include "frontend/exporter/connection_store.h"
 #include "frontend/exporter/incoming_volume.h"
-#include "frontend/exporter/keeper_channel.h"
+#include "frontend/exporter/standby_server.h"
 #include "frontend/exporter/suspended_exports.h"
 #include "io/block_device.h"
 #include "reactor/reactor.h"
@@ -20,8 +21,14 @@ namespace remora {
 // calls to the device.
 class SocketExporter final : public Exporter {
  public:
-  // An export continues its attachment's connections in `suspended`.
-  SocketExporter(std::string socket_directory, SuspendedExports suspended);
+  // An export continues its attachment's connections in `suspended` and in `store`, which outlives
+  // the exporter.
+  SocketExporter(std::string socket_directory, ConnectionStore& store, SuspendedExports suspended)
+      : socket_directory_(std::move(socket_directory)),
+        store_(store),
+        suspended_(std::move(suspended)) {}
+  // Call it once, before any other method.
+  absl::Status load_connections();
 
   absl::StatusOr<std::unique_ptr<Export>> create_export(EventLoop& loop,
                                                         const std::string& volume_name,
@@ -35,7 +42,7 @@ class SocketExporter final : public Exporter {
   // timeout. Requests are served meanwhile, whereas an exit would release them inside the stall.
   void prepare_restart(Reactor& reactor, Callback<void()> done);
   // Removes the suspended connections that no export has continued. Returns the result of
-  // pack_exports() for the next daemon, or null if there are none.
+  // pack_restart_state() for the next daemon, or null if there is nothing to pass on.
   absl::StatusOr<SharedDescriptor> pack_suspended_connections();
 
   DomainState get_domain_state(AttachmentId id) const override;
@@ -44,14 +51,14 @@ class SocketExporter final : public Exporter {
   void close_suspended_connections(VolumeId volume_id) override;
 
  private:
-  void add_suspended_export(AttachmentId id, SuspendedExport suspended);
+  StandbyThread::Records take_connections(AttachmentId id);
 
   const std::string socket_directory_;
-  KeeperChannel keeper_;
+  ConnectionStore& store_;
   IncomingVolume::Registry incoming_volumes_;
   mutable std::mutex mutex_;
   SuspendedExports suspended_;
-  std::multimap<AttachmentId, vhost::ConnectionHold> saved_states_;  // The keeper's copies.
+  std::unique_ptr<StandbyThread> standby_;  // Null if no vhost-user connection was inherited.
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<bool> keeps_connections_ = false;
 };

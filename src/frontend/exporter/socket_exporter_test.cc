@@ -23,8 +23,13 @@ class SocketExporterTest : public testing::Test {
  protected:
   SocketExporterTest() { start_daemon({}); }
 
-  void start_daemon(SuspendedExports suspended, AttachmentId id = AttachmentId(1)) {
-    exporter.emplace(directory.get_path("sockets"), std::move(suspended));
+  void start_daemon(RestartState state, AttachmentId id = AttachmentId(1)) {
+    exporter.reset();
+    store = (state.connection_store ? ConnectionStore::open(state.connection_store)
+                                    : ConnectionStore::create())
+                .value();
+    exporter.emplace(directory.get_path("sockets"), *store, std::move(state.exports));
+    ASSERT_TRUE(exporter->load_connections().ok());
     volume = exporter->create_export(*reactor, "db", id, device).value();
   }
   SharedDescriptor stop_daemon() {
@@ -39,7 +44,7 @@ class SocketExporterTest : public testing::Test {
     device.error = IoError::kNotOwner;
     device.resume();
     device.error = IoError::kNone;
-    start_daemon(unpack_exports(*stored).value());
+    start_daemon(unpack_restart_state(*stored).value());
   }
   void wait_for_pending_count(size_t count) {
     ASSERT_TRUE(run_until(*reactor, [&] { return device.get_pending_count() == count; }));
@@ -98,6 +103,7 @@ class SocketExporterTest : public testing::Test {
   TemporaryDirectory directory{"/tmp"};
   std::unique_ptr<Reactor> reactor = Reactor::create().value();
   MemoryDevice device{*reactor, kLargeReadBytes};
+  std::unique_ptr<ConnectionStore> store;
   std::optional<SocketExporter> exporter;
   std::unique_ptr<Export> volume;
   FileDescriptor nbd_socket;
@@ -246,11 +252,12 @@ TEST_F(SocketExporterTest, RestartContinuesAPartialMessage) {
 TEST_F(SocketExporterTest, ConnectionsNeverPassToAnotherAttachment) {
   connect_nbd();
   const SharedDescriptor stored = stop_daemon();
-  start_daemon(unpack_exports(*stored).value(), AttachmentId(2));
+  start_daemon(unpack_restart_state(*stored).value(), AttachmentId(2));
   EXPECT_EQ(volume->get_connection_count(), 0);
-  EXPECT_EQ(unpack_exports(*exporter->pack_suspended_connections().value())->size(), 1);
+  EXPECT_EQ(unpack_restart_state(*exporter->pack_suspended_connections().value())->exports.size(),
+            1);
   EXPECT_EQ(receive_nbd(1), "");
-  EXPECT_TRUE(unpack_exports(*stored).value().empty());
+  EXPECT_TRUE(unpack_restart_state(*stored).value().exports.empty());
 }
 
 TEST_F(SocketExporterTest, OrphanedNbdWriteDelaysVhostUserRequests) {

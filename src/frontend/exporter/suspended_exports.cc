@@ -1,10 +1,10 @@
 #include "frontend/exporter/suspended_exports.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
 #include "base/status_macros.h"
+#include "frontend/exporter/legacy_connections.h"
 #include "network/sockets.h"
 #include "os/files.h"
 #include "os/system_error.h"
@@ -13,7 +13,6 @@
 namespace remora {
 namespace {
 
-using MessageState = proto::VhostUserConnectionState::Message;
 using CommittedRanges = google::protobuf::RepeatedPtrField<proto::CommittedBlockRange>;
 
 constexpr size_t kMaxInlineBytes = 4 * kKiB;
@@ -35,9 +34,7 @@ class DescriptorList {
     return descriptors.size() - 1;
   }
   absl::StatusOr<SharedDescriptor> get_descriptor(uint32_t index) const {
-    if (index < descriptors.size()) return descriptors[index];
-    return absl::DataLossError(
-        fmt::format("descriptor index={} exceeds descriptor_count={}", index, descriptors.size()));
+    return get_listed_descriptor(descriptors, index);
   }
   // Frees `content`.
   absl::StatusOr<uint32_t> add_file(std::string& content) {
@@ -75,30 +72,11 @@ CommittedBlocksByRequest decode_committed_blocks(const CommittedRanges& ranges) 
   return committed_blocks;
 }
 
-void encode_message(const vhost::Message& message, MessageState& state, DescriptorList& list) {
-  state.set_type(static_cast<uint32_t>(message.header.type));
-  state.set_flags(message.header.flags);
-  state.set_payload(message.payload.data(), message.payload.size());
-  for (const SharedDescriptor& descriptor : message.descriptors) {
-    state.add_descriptor_indexes(list.add_descriptor(descriptor));
-  }
-}
-
-absl::StatusOr<vhost::Message> decode_message(const MessageState& state,
-                                              const DescriptorList& list) {
-  vhost::Message message{.header = {vhost::RequestType{state.type()}, state.flags()}};
-  message.append(view_text(state.payload()));
-  for (const uint32_t index : state.descriptor_indexes()) {
-    REMORA_ASSIGN_OR_RETURN(message.descriptors.emplace_back(), list.get_descriptor(index));
-  }
-  return message;
-}
-
 absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state,
                            DescriptorList& list) {
   state.set_volume_id(suspended.attachment.volume_id.value());
   state.set_attachment_state(suspended.attachment.state);
-  state.set_device_bytes(suspended.device_bytes);
+  state.set_device_bytes(suspended.attachment.size_bytes);
   for (auto& [features, stream, repeated_requests] : suspended.nbd_connections) {
     proto::NbdConnectionState& connection = *state.add_nbd_connections();
     connection.set_socket_index(list.add_descriptor(share_descriptor(std::move(stream.socket))));
@@ -120,36 +98,16 @@ absl::Status encode_export(SuspendedExport& suspended, proto::ExportState& state
     connection.set_input(std::move(stream.input));
     connection.set_output(std::move(stream.output));
   }
-  for (const vhost::Session::State& session : suspended.vhost_connections) {
-    proto::VhostUserConnectionState& connection = *state.add_vhost_user_connections();
-    connection.set_socket_index(list.add_descriptor(session.socket));
-    for (const vhost::Message& message : session.configuration) {
-      encode_message(message, *connection.add_configuration(), list);
-    }
-    connection.set_has_started_guest(session.has_started_guest);
-    *connection.mutable_committed_blocks() = encode_committed_blocks(session.committed_blocks);
-    connection.set_has_unreported_resume(session.has_unreported_resume);
-    connection.set_needs_keeper(session.needs_keeper);
-    if (const auto& [message, received_bytes] = session.partial_message; received_bytes > 0) {
-      encode_message(message, *connection.mutable_partial_message(), list);
-      connection.set_partial_message_received_bytes(received_bytes);
-      connection.set_partial_message_payload_bytes(message.header.payload_bytes);
-    }
-    if (session.unanswered_request) {
-      encode_message(*session.unanswered_request, *connection.mutable_unanswered_request(), list);
-    }
-  }
   return absl::OkStatus();
 }
 
 absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
                                               DescriptorList& list) {
-  SuspendedExport suspended{.attachment = {VolumeId(state.volume_id()), state.attachment_state()},
-                            .device_bytes = state.device_bytes()};
+  SuspendedExport suspended{
+      .attachment = {VolumeId(state.volume_id()), state.attachment_state(), state.device_bytes()}};
   for (const proto::NbdConnectionState& connection : state.nbd_connections()) {
     REMORA_ASSIGN_OR_RETURN(const auto shared, list.get_descriptor(connection.socket_index()));
-    FileDescriptor socket(fcntl(shared->get(), F_DUPFD_CLOEXEC, 0));
-    if (!socket.is_open()) return make_errno_status("cannot duplicate a socket");
+    REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, duplicate_descriptor(*shared));
     suspended.nbd_connections.push_back(
         {{connection.has_structured_replies(), connection.has_allocation_context()},
          {std::move(socket), connection.input(), connection.output()}});
@@ -167,35 +125,20 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
     }
   }
   for (const proto::VhostUserConnectionState& connection : state.vhost_user_connections()) {
-    vhost::Session::State& session = suspended.vhost_connections.emplace_back();
-    REMORA_ASSIGN_OR_RETURN(session.socket, list.get_descriptor(connection.socket_index()));
-    for (const MessageState& message : connection.configuration()) {
-      REMORA_ASSIGN_OR_RETURN(session.configuration.emplace_back(), decode_message(message, list));
-    }
-    session.has_started_guest = connection.has_started_guest();
-    session.committed_blocks = decode_committed_blocks(connection.committed_blocks());
-    session.has_unreported_resume = connection.has_unreported_resume();
-    session.needs_keeper = connection.needs_keeper();
-    if (connection.has_partial_message()) {
-      auto& [message, received_bytes] = session.partial_message;
-      REMORA_ASSIGN_OR_RETURN(message, decode_message(connection.partial_message(), list));
-      message.header.payload_bytes = connection.partial_message_payload_bytes();
-      received_bytes = connection.partial_message_received_bytes();
-    }
-    if (connection.has_unanswered_request()) {
-      REMORA_ASSIGN_OR_RETURN(session.unanswered_request,
-                              decode_message(connection.unanswered_request(), list));
-    }
+    REMORA_ASSIGN_OR_RETURN(suspended.legacy_connections.emplace_back(),
+                            convert_legacy_connection(connection, list.descriptors));
   }
   return suspended;
 }
 
 }  // namespace
 
-absl::StatusOr<SharedDescriptor> pack_exports(SuspendedExports exports, FileDescriptor* peer) {
+absl::StatusOr<SharedDescriptor> pack_restart_state(RestartState restart_state) {
   DescriptorList list{{nullptr}};
   proto::RestartState state;
-  for (auto& [attachment_id, suspended] : exports) {
+  if (restart_state.connection_store)
+    state.set_connection_store_index(list.add_descriptor(restart_state.connection_store));
+  for (auto& [attachment_id, suspended] : restart_state.exports) {
     proto::ExportState& export_state = *state.add_exports();
     export_state.set_attachment_id(attachment_id.value());
     REMORA_RETURN_IF_ERROR(encode_export(suspended, export_state, list));
@@ -209,11 +152,14 @@ absl::StatusOr<SharedDescriptor> pack_exports(SuspendedExports exports, FileDesc
     rest = rest.subspan(count);
   }
   if (shutdown(sockets.first.get(), SHUT_WR) != 0) return make_errno_status("shutdown");
-  if (peer != nullptr) *peer = std::move(sockets.first);
   return share_descriptor(std::move(sockets.second));
 }
 
-absl::StatusOr<SuspendedExports> unpack_exports(const FileDescriptor& socket) {
+absl::StatusOr<RestartState> unpack_restart_state(const FileDescriptor& socket) {
+  if (SharedState::is_handle(socket)) {
+    REMORA_ASSIGN_OR_RETURN(FileDescriptor handle, duplicate_descriptor(socket));
+    return RestartState{.connection_store = share_descriptor(std::move(handle))};
+  }
   DescriptorList list;
   for (std::byte unused{};;) {
     const absl::StatusOr<size_t> size_bytes =
@@ -225,12 +171,23 @@ absl::StatusOr<SuspendedExports> unpack_exports(const FileDescriptor& socket) {
   if (!list.descriptors.empty() && !state.ParseFromFileDescriptor(list.descriptors[0]->get())) {
     return absl::DataLossError("the connection state is malformed");
   }
-  SuspendedExports exports;
+  RestartState restart_state;
   for (const proto::ExportState& export_state : state.exports()) {
-    REMORA_ASSIGN_OR_RETURN(exports[AttachmentId(export_state.attachment_id())],
+    REMORA_ASSIGN_OR_RETURN(restart_state.exports[AttachmentId(export_state.attachment_id())],
                             decode_export(export_state, list));
   }
-  return exports;
+  if (state.has_connection_store_index()) {
+    REMORA_ASSIGN_OR_RETURN(restart_state.connection_store,
+                            list.get_descriptor(state.connection_store_index()));
+  }
+  return restart_state;
+}
+
+absl::StatusOr<SharedDescriptor> get_listed_descriptor(
+    std::span<const SharedDescriptor> descriptors, uint32_t index) {
+  if (index < descriptors.size()) return descriptors[index];
+  return absl::DataLossError(
+      fmt::format("descriptor index={} exceeds descriptor_count={}", index, descriptors.size()));
 }
 
 }  // namespace remora

@@ -18,7 +18,7 @@ TEST(SuspendedExportsTest, PassesMoreThanTheLimitOfAProtobufMessage) {
     exports[AttachmentId(id)].nbd_connections.emplace_back().stream = {
         open_socket_pair().value().first, make_data(id), make_data(id + 1)};
   }
-  exports = unpack_exports(*pack_exports(std::move(exports)).value()).value();
+  exports = unpack_restart_state(*pack_restart_state({std::move(exports)}).value()).value().exports;
   EXPECT_EQ(exports.size(), kExportCount);
   for (const auto& [id, suspended] : exports) {
     const SocketStream::State& stream = suspended.nbd_connections.at(0).stream;

@@ -339,10 +339,9 @@ uint64_t Backend::get_size_to_announce() const {
 
 // QEMU ignores the message while the rings are stopped, and reads no size when it reconnects.
 void Backend::announce_size() {
-  if (guest_state_ == GuestState::kRunning && environment_.context.has_current_size())
-    check_size_marks();
-  if (guest_state_ != GuestState::kRunning || !backend_channel_ ||
-      announced_size_bytes_ == environment_.context.device.get_size_bytes()) {
+  if (guest_state_ != GuestState::kRunning || !environment_.context.executes_requests) return;
+  if (environment_.context.has_current_size()) check_size_marks();
+  if (!backend_channel_ || announced_size_bytes_ == environment_.context.device.get_size_bytes()) {
     return;
   }
   const absl::Status status =

@@ -39,12 +39,6 @@ class Backend {
 
   // QEMU 8.0 and later reset the status between their last ring stop and their reading of the log.
   bool expects_status_reset() const { return status_ != 0; }
-  // QEMU discards the dirty log at a disconnection. If its rings are stopped, it starts the guest
-  // without asking a backend, and version 7.2 stops handling reconnections.
-  bool tolerates_disconnection() const {
-    return guest_state_ == GuestState::kRunning && !environment_.memory.is_logging() &&
-           !is_guest_refused_;
-  }
   bool has_started_guest() const { return guest_state_ != GuestState::kNeverStarted; }
   // True if the guest has resumed in the keeper, which has no attachment to report that to.
   bool has_unreported_resume() const { return has_unreported_resume_; }

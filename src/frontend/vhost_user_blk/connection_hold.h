@@ -10,7 +10,7 @@ namespace remora::vhost {
 class ConnectionHold {
  public:
   static absl::StatusOr<std::unique_ptr<ConnectionHold>> create(const SharedDescriptor& connection);
-  // For a socket whose queue already has the connection.
+  // `descriptor` is null, or that of an earlier hold.
   explicit ConnectionHold(SharedDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
   ConnectionHold(const ConnectionHold&) = delete;
   ConnectionHold& operator=(const ConnectionHold&) = delete;
@@ -18,8 +18,6 @@ class ConnectionHold {
 
   // The hold takes effect once this has been sent to that process, for as long as it keeps it open.
   const SharedDescriptor& get_descriptor() const { return descriptor_; }
-  // The destruction then leaves the queue to the other process.
-  void release_descriptor() { descriptor_.reset(); }
 
  private:
   SharedDescriptor descriptor_;

@@ -105,6 +105,14 @@ void GuestMemory::log_write(uint64_t guest_address, uint64_t size_bytes) {
   }
 }
 
+void GuestMemory::log_user_write(uint64_t user_address, uint64_t size_bytes) {
+  for (const auto& [layout, memory] : regions_) {
+    const uint64_t offset_bytes = user_address - layout.user_address;
+    if (offset_bytes < layout.size_bytes)
+      log_write(layout.guest_address + offset_bytes, size_bytes);
+  }
+}
+
 bool GuestMemory::log_next_slice() {
   constexpr uint64_t kSliceBytes = kGiB;  // 32 KiB of the log.
   uint64_t start_address = UINT64_MAX;

@@ -31,6 +31,8 @@ class GuestMemory {
   [[nodiscard]] bool write(uint64_t guest_address, Bytes source);
   // Call it after changing memory that find_user_range() returned.
   void log_write(uint64_t guest_address, uint64_t size_bytes);
+  // The same, for a range that find_user_range() accepts.
+  void log_user_write(uint64_t user_address, uint64_t size_bytes);
   // Logs a bounded part of all regions as changed. Returns false once the calls since set_log()
   // have logged them all.
   bool log_next_slice();

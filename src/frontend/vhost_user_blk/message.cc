@@ -5,9 +5,7 @@
 #include "base/status_macros.h"
 
 namespace remora::vhost {
-namespace {
 
-constexpr size_t kMaxMessagePayloadBytes = sizeof(ConfigRange) + kMaxConfigBytes;
 static_assert(sizeof(MemoryTableHeader) + kMaxRegionCount * sizeof(MemoryRegion) <=
               kMaxMessagePayloadBytes);
 
@@ -23,7 +21,11 @@ absl::Status validate_header(const MessageHeader& header) {
   return absl::OkStatus();
 }
 
-}  // namespace
+absl::Status validate_descriptor_count(size_t descriptor_count) {
+  if (descriptor_count <= kMaxRegionCount) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("descriptor_count={} exceeds the maximum of {}",
+                                                descriptor_count, kMaxRegionCount));
+}
 
 Message& Message::append(Bytes bytes) {
   payload.insert(payload.end(), bytes.begin(), bytes.end());
@@ -42,11 +44,15 @@ absl::Status Message::make_short_payload_error(size_t expected_bytes) const {
       fmt::format("payload_bytes={}, expected {}", payload.size(), expected_bytes));
 }
 
-absl::Status send_message(int socket, const Message& message) {
+std::vector<std::byte> encode_message(const Message& message) {
   std::vector<std::byte> bytes(sizeof(MessageHeader) + message.payload.size());
   copy_bytes(view_struct(message.header), bytes.data());
   copy_bytes(message.payload, bytes.data() + sizeof(MessageHeader));
-  return send_with_descriptors(socket, bytes, message.descriptors);
+  return bytes;
+}
+
+absl::Status send_message(int socket, const Message& message) {
+  return send_with_descriptors(socket, encode_message(message), message.descriptors);
 }
 
 absl::StatusOr<std::optional<Message>> MessageReader::read_message(int socket) {
@@ -62,10 +68,7 @@ absl::StatusOr<std::optional<Message>> MessageReader::read_message(int socket) {
     REMORA_ASSIGN_OR_RETURN(const size_t size_bytes,
                             receive_with_descriptors(socket, missing, message_.descriptors));
     if (size_bytes == 0) return std::nullopt;
-    if (message_.descriptors.size() > kMaxRegionCount) {
-      return absl::InvalidArgumentError(fmt::format("descriptor_count={} exceeds the maximum of {}",
-                                                    message_.descriptors.size(), kMaxRegionCount));
-    }
+    REMORA_RETURN_IF_ERROR(validate_descriptor_count(message_.descriptors.size()));
     received_bytes_ += size_bytes;
     if (received_bytes_ == sizeof(MessageHeader)) {
       REMORA_RETURN_IF_ERROR(validate_header(message_.header));

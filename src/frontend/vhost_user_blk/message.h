@@ -13,6 +13,8 @@
 
 namespace remora::vhost {
 
+inline constexpr size_t kMaxMessagePayloadBytes = sizeof(ConfigRange) + kMaxConfigBytes;
+
 struct Message {
   MessageHeader header;
   std::vector<std::byte> payload;
@@ -40,25 +42,18 @@ struct Message {
   absl::Status make_short_payload_error(size_t expected_bytes) const;
 };
 
+absl::Status validate_header(const MessageHeader& header);
+absl::Status validate_descriptor_count(size_t descriptor_count);
+// Returns the header and the payload.
+std::vector<std::byte> encode_message(const Message& message);
+
 // Never blocks. Fails if the socket does not accept the whole message: a client has at most one
 // request outstanding, so its socket is never full.
 absl::Status send_message(int socket, const Message& message);
 
-// Assembles messages from a socket, without reading past the end of one.
+// Assembles a client's incoming messages, without reading past the end of one.
 class MessageReader {
  public:
-  // The first `received_bytes` of `message`, including its header, are valid.
-  struct PartialMessage {
-    Message message;
-    size_t received_bytes = 0;
-  };
-
-  // The reader is not inside a message.
-  void continue_message(PartialMessage partial) {
-    message_ = std::move(partial.message);
-    received_bytes_ = partial.received_bytes;
-  }
-  PartialMessage get_partial_message() const { return {message_, received_bytes_}; }
   // Never blocks. Returns nothing while the message is incomplete, and kUnavailable once the peer
   // has closed the socket.
   absl::StatusOr<std::optional<Message>> read_message(int socket);

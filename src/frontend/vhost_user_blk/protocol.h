@@ -32,7 +32,7 @@ enum class RequestType : uint32_t {
 };
 // The backend channel numbers its requests separately.
 inline constexpr RequestType kBackendConfigChange{2};
-// Not in the protocol: the connection keeper returns the connection in the attached descriptor.
+// Not in the protocol: a keeper of version 0.4.1 returns the connection in the attached descriptor.
 inline constexpr RequestType kResumeKeptConnection{0x524d};
 
 inline constexpr uint32_t kFlagVersion = 1;

@@ -64,6 +64,8 @@ absl::Status Queue::start(SharedDescriptor kick, InflightRecord& record, StartOp
     REMORA_RETURN_IF_ERROR(ring.set_addresses(addresses_));
     REMORA_RETURN_IF_ERROR(ring.check_migrated_state(base_index_));
     ring_.emplace(std::move(ring)).recover_state(options.is_reconnection);
+    environment_.executor.get_committed_ranges().retain_requests(
+        index_, [this](uint16_t head_index) { return ring_->is_recovered_head(head_index); });
   }
   set_kick_descriptor(std::move(kick));
   set_enabled(is_enabled_);
@@ -83,7 +85,9 @@ std::optional<uint16_t> Queue::try_stop(uint64_t known_size_bytes) {
   set_state(State::kWaiting);
   set_kick_descriptor(nullptr);
   stopped_index_ =
-      executes_requests ? ring_->get_available_index() : ring_->get_first_unfinished_index();
+      executes_requests ? ring_->get_available_index() : ring_->requeue_recovered_chains();
+  // A previous process may have been killed between a store and its entry in the log.
+  ring_->log_used_ring();
   if (known_size_bytes != 0) ring_->set_size_mark(known_size_bytes);
   ring_.reset();
   is_stopping_ = is_halted_ = false;

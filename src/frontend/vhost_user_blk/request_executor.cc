@@ -39,22 +39,12 @@ class PartLayout {
   uint64_t misalignment_bytes_ = 0;
 };
 
-uint64_t get_request_key(const RequestExecutor::Listener& listener, const DescriptorChain& chain) {
-  return uint64_t{listener.get_queue_index()} << std::numeric_limits<uint16_t>::digits |
-         chain.head_index;
+CommittedRangeTable::RequestKey get_request_key(const RequestExecutor::Listener& listener,
+                                                const DescriptorChain& chain) {
+  return {static_cast<uint16_t>(listener.get_queue_index()), chain.head_index};
 }
 
 }  // namespace
-
-CommittedBlocksByRequest RequestExecutor::list_committed_blocks() const {
-  CommittedBlocksByRequest committed_blocks = restored_blocks_;
-  for (const auto slot : requests_.list_slots()) {
-    const Request& request = requests_[slot];
-    const uint64_t key = get_request_key(*request.listener, request.chain);
-    if (request.write_progress) committed_blocks[key] = request.write_progress->blocks;
-  }
-  return committed_blocks;
-}
 
 bool RequestExecutor::can_recover_request() const {
   return context_.executes_requests && requests_.size() < kMaxRecoveredRequestCount;
@@ -73,9 +63,6 @@ bool RequestExecutor::check_capacity(std::optional<RequestSlot> unfinished_reque
 
 RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain,
                                                            Listener& listener) {
-  WriteProgress write_progress =
-      take_write_progress(restored_blocks_, get_request_key(listener, chain));
-  if (!chain.is_recovered) write_progress.reset();  // The guest has reset the device.
   const absl::StatusOr<BlockRequest> block =
       decode_request(memory_, chain, context_.device.get_size_bytes());
   if (!block.ok()) {
@@ -90,8 +77,9 @@ RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain
     finish_request(chain, listener, is_written ? RequestStatus::kOk : RequestStatus::kIoError,
                    size_bytes);
   } else {
-    if (block->is_mutation() && !write_progress)
-      write_progress = create_write_progress(block->offset_bytes, block->length_bytes);
+    WriteProgress write_progress;
+    if (block->is_mutation())
+      write_progress = track_commits(*block, get_request_key(listener, chain));
     const uint64_t completed_bytes =
         PartLayout(*block).get_prefix_bytes(chain.completed_part_count);
     const RequestSlot slot = requests_.insert({.block = *block,
@@ -107,6 +95,17 @@ RequestExecutor::Progress RequestExecutor::execute_request(DescriptorChain chain
     return {.unfinished_request = slot};
   }
   return {};
+}
+
+WriteProgress RequestExecutor::track_commits(const BlockRequest& block,
+                                             CommittedRangeTable::RequestKey key) {
+  WriteProgress progress = create_write_progress(block.offset_bytes, block.length_bytes);
+  if (!progress) return nullptr;
+  progress->blocks = committed_ranges_.get_blocks(key);
+  progress->on_commit = lifetime_.guard([this, key](BlockIndex begin, BlockIndex end) {
+    if (!is_abandoned_) committed_ranges_.add_range(key, begin, end);
+  });
+  return progress;
 }
 
 RequestExecutor::Progress RequestExecutor::submit_next_part(RequestSlot slot) {
@@ -173,6 +172,8 @@ void RequestExecutor::handle_device_completion(SlotPool<Part>::Slot slot, IoErro
   }
   if (std::exchange(is_capacity_awaited_, false) || is_abandoned_) context_.schedule_update();
   if (is_abandoned_) return;
+  const bool is_owner = error != IoError::kNotOwner;
+  if (std::exchange(was_owner_, is_owner) != is_owner) on_ownership_result_();
   request.has_failed |=
       error != IoError::kNone ||
       !request.chain.writable.write(memory_, part.offset_bytes, part.read_data.bytes());
@@ -233,6 +234,7 @@ void RequestExecutor::reject_request(const DescriptorChain& chain, Listener& lis
 
 void RequestExecutor::finish_request(const DescriptorChain& chain, Listener& listener,
                                      RequestStatus status, uint64_t data_bytes) {
+  committed_ranges_.erase_request(get_request_key(listener, chain));
   if (status != RequestStatus::kOk) data_bytes = 0;
   const bool has_status = chain.writable.write(
       memory_, chain.writable.get_size_bytes() - sizeof status, view_struct(status));

@@ -7,6 +7,7 @@
 #include "frontend/common/export_context.h"
 #include "frontend/common/write_progress.h"
 #include "frontend/vhost_user_blk/block_request.h"
+#include "frontend/vhost_user_blk/committed_range_table.h"
 
 namespace remora::vhost {
 
@@ -37,12 +38,19 @@ class RequestExecutor {
     virtual void handle_completion(uint16_t head_index, uint32_t written_bytes) = 0;
   };
 
+  // `on_ownership_result` runs before the first completion, and before each that differs from the
+  // previous one in whether it fails with kNotOwner. Neither it nor `committed_ranges` is used
+  // after abandon_requests().
   RequestExecutor(ExportContext& context, GuestMemory& memory,
-                  CommittedBlocksByRequest committed_blocks = {})
-      : context_(context), memory_(memory), restored_blocks_(std::move(committed_blocks)) {}
+                  CommittedRangeTable& committed_ranges, Callback<void()> on_ownership_result)
+      : context_(context),
+        memory_(memory),
+        committed_ranges_(committed_ranges),
+        on_ownership_result_(std::move(on_ownership_result)) {}
 
-  // For the executor that continues the connection, if this one completes no further request.
-  CommittedBlocksByRequest list_committed_blocks() const;
+  CommittedRangeTable& get_committed_ranges() { return committed_ranges_; }
+  // Makes the next completion count as the first.
+  void reset_ownership_result() { was_owner_.reset(); }
 
   // Call it once a request is visible. If it returns false, the export's update is scheduled when
   // that may have changed.
@@ -84,6 +92,8 @@ class RequestExecutor {
   bool awaits_read_barrier(RequestSlot slot) const {
     return context_.read_barrier_count > 0 && !requests_[slot].block.is_mutation();
   }
+  // Returns null if the device commits the mutation atomically.
+  WriteProgress track_commits(const BlockRequest& block, CommittedRangeTable::RequestKey key);
   void submit_part(Part part, Buffer write_data);
   void handle_device_completion(SlotPool<Part>::Slot slot, IoError error);
   static void record_progress(Request& request, const Part& part);
@@ -97,7 +107,9 @@ class RequestExecutor {
 
   ExportContext& context_;
   GuestMemory& memory_;
-  CommittedBlocksByRequest restored_blocks_;  // Of requests that have not been repeated yet.
+  CommittedRangeTable& committed_ranges_;
+  Callback<void()> on_ownership_result_;
+  std::optional<bool> was_owner_;
   SlotPool<Request> requests_;
   SlotPool<Part> parts_;  // In flight on the device.
   size_t bytes_in_flight_ = 0;

@@ -4,27 +4,39 @@
 
 #include <functional>
 
+#include "base/status_macros.h"
+
 namespace remora::vhost {
 
 void Server::accept(FileDescriptor socket) {
+  if (const absl::Status status = add_connection(std::move(socket)); !status.ok()) {
+    spdlog::warn("refusing a vhost-user connection of volume {}: {}", context_.name,
+                 std::string(status.message()));
+  }
+}
+
+absl::Status Server::add_connection(FileDescriptor socket) {
   if (get_connection_count() >= kMaxConnectionCount) {
-    spdlog::warn("refusing a vhost-user connection of volume {}: connection_count={} is the limit",
-                 context_.name, kMaxConnectionCount);
-    return;
+    return absl::ResourceExhaustedError(
+        fmt::format("connection_count={} is the limit", kMaxConnectionCount));
   }
-  resume_session({.socket = share_descriptor(std::move(socket))});
+  REMORA_ASSIGN_OR_RETURN(auto record,
+                          ConnectionRecord::create(share_descriptor(std::move(socket))));
+  if (registry_ != nullptr) REMORA_RETURN_IF_ERROR(registry_->add_connection(*record));
+  resume_session(std::move(record));
+  return absl::OkStatus();
 }
 
-std::vector<Session::State> Server::suspend_sessions() {
-  std::vector<Session::State> states;
-  for (const Session& session : std::exchange(sessions_, {})) {
-    if (auto state = session.get_state()) states.push_back(*std::move(state));
+std::vector<ConnectionRecord::Pointer> Server::suspend_sessions() {
+  std::vector<ConnectionRecord::Pointer> records;
+  for (Session& session : std::exchange(sessions_, {})) {
+    if (auto record = session.release_record()) records.push_back(std::move(record));
   }
-  return states;
+  return records;
 }
 
-void Server::resume_session(Session::State state) {
-  sessions_.emplace_back(reactor_, context_, keeper_, std::move(state));
+void Server::resume_session(ConnectionRecord::Pointer record) {
+  sessions_.emplace_back(reactor_, context_, registry_, std::move(record));
 }
 
 void Server::update_sessions() {

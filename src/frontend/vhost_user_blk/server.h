@@ -15,14 +15,14 @@ class Server {
   // new reads wait.
   static constexpr size_t kMaxConnectionCount = 4;
 
-  Server(Reactor& reactor, ExportContext& context, Session::Keeper* keeper = nullptr)
-      : reactor_(reactor), context_(context), keeper_(keeper) {}
+  Server(Reactor& reactor, ExportContext& context, Session::Registry* registry = nullptr)
+      : reactor_(reactor), context_(context), registry_(registry) {}
 
   void accept(FileDescriptor socket);
   // Removes the connections, so that resume_session() can continue them, also in another process.
   // If requests are in flight, only destruction may follow.
-  std::vector<Session::State> suspend_sessions();
-  void resume_session(Session::State state);
+  std::vector<ConnectionRecord::Pointer> suspend_sessions();
+  void resume_session(ConnectionRecord::Pointer record);
   // Destroys finished sessions, and lets the others continue.
   void update_sessions();
   // Call it when the device has grown.
@@ -31,9 +31,11 @@ class Server {
   const std::list<Session>& get_sessions() const { return sessions_; }
 
  private:
+  absl::Status add_connection(FileDescriptor socket);
+
   Reactor& reactor_;
   ExportContext& context_;
-  Session::Keeper* const keeper_;
+  Session::Registry* const registry_;
   std::list<Session> sessions_;
   bool has_read_barrier_ = false;
 };

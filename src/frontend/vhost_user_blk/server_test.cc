@@ -196,10 +196,10 @@ TEST_F(VhostServerTest, RestartRepeatsWritesAheadOfAnotherQueuesBacklog) {
     submit_request(slot, Command::kWrite, slot, {{kDataAddress, kSectorBytes}}, 1);
   server.run_iterations();
   for (uint16_t slot = 0; slot < 1000; ++slot) submit_sector_write(slot, 'a');
-  const std::vector<Session::State> states = server.server->suspend_sessions();
+  auto records = server.server->suspend_sessions();
   device.resume();
   device.is_paused = true;
-  server.server->resume_session(states.at(0));
+  server.server->resume_session(std::move(records.at(0)));
   server.run_iterations();
 
   while (device.get_pending_count() > 0) device.complete_request(0);
@@ -236,17 +236,17 @@ TEST_F(VhostLargeRequestTest, RecoveredWritesBlockReadsUntilTheyCompleteOrTheirC
   submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
   submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}}, /*queue_index=*/1);
   server.run_iterations(100);
-  const std::vector<Session::State> states = server.server->suspend_sessions();
+  auto records = server.server->suspend_sessions();
   device.resume();
   device.is_paused = true;
-  server.server->resume_session(states.at(0));
+  server.server->resume_session(std::move(records.at(0)));
   server.run_iterations(100);
   EXPECT_EQ(device.blocked_bytes, 2 * kLengthBytes);
   EXPECT_LE(device.get_pending_count(), 2 * kMaxBufferedBytes / RequestExecutor::kMaxPartBytes + 1);
 
   while (device.get_pending_count() > 0) device.complete_request(0);
   EXPECT_EQ(device.blocked_bytes, kLengthBytes);
-  shutdown(states.at(0).socket->get(), SHUT_RDWR);
+  client.disconnect();
   server.run_iterations();
   EXPECT_EQ(device.blocked_bytes, 0);
   device.resume();
@@ -353,16 +353,58 @@ TEST_F(VhostLargeRequestTest, RestartAndReconnectionRepeatNoCompletedPartOfAWrit
     for (const size_t index : {5, 1, 0}) device.complete_request(index);
     std::fill_n(device.contents.begin(), 2 * kMiB, 'b');  // By another connection.
 
-    const std::vector<Session::State> states = server.server->suspend_sessions();
+    auto records = server.server->suspend_sessions();
     device.error = IoError::kNotOwner;
     device.resume();
     device.error = IoError::kNone;
-    is_planned_restart ? server.server->resume_session(states.at(0)) : connect_client();
+    is_planned_restart ? server.server->resume_session(std::move(records.at(0))) : connect_client();
     server.run_iterations();
     EXPECT_EQ(ring.take_completion(), GuestRing::Completion(0, RequestStatus::kOk, 1));
     EXPECT_EQ(device.contents.find_first_not_of('b'), 2 * kMiB);
     EXPECT_EQ(device.contents.find_first_not_of('a', 2 * kMiB), kOffsetBytes + kLengthBytes);
   }
+}
+
+// L55
+class VhostCommittedBlocksTest : public VhostServerTest {
+ protected:
+  VhostCommittedBlocksTest() {
+    device.is_paused = true;
+    submit_write();
+    for (const uint64_t block : {3, 4, 0})
+      device.last_write_progress->add_range(BlockIndex(block), BlockIndex(block + 1));
+  }
+
+  void submit_write() {
+    submit_request(0, Command::kWrite, 0, {{kDataAddress, kMiB}});
+    server.run_iterations();
+  }
+};
+
+TEST_F(VhostCommittedBlocksTest, RepeatedWriteSkipsThem) {
+  const BlockSet expected = std::exchange(device.last_write_progress, nullptr)->blocks;
+  server.restart_sessions();
+  server.run_iterations();
+  EXPECT_TRUE(device.last_write_progress->blocks == expected);
+}
+
+TEST_F(VhostCommittedBlocksTest, NextWriteWithTheSameHeadSkipsNone) {
+  device.resume();
+  EXPECT_THAT(take_completed_slots(), ElementsAre(0));
+  submit_write();
+  EXPECT_TRUE(device.last_write_progress->blocks == BlockSet());
+}
+
+TEST_F(VhostCommittedBlocksTest, WriteAfterAResetInTheKeeperSkipsNone) {
+  server.context.executes_requests = false;
+  server.restart_sessions();
+  client.stop_rings();
+  client.discard_inflight_region();  // The ring's chain now counts as a new request.
+  client.start_rings();
+  server.context.executes_requests = true;
+  server.restart_sessions();
+  server.run_iterations();
+  EXPECT_TRUE(device.last_write_progress->blocks == BlockSet());
 }
 
 TEST(VhostRequestDecodingTest, AcceptsUpToOneGibibyte) {
@@ -444,7 +486,7 @@ TEST_F(VhostServerTest, LogsEveryChangedPage) {
   ASSERT_EQ(run_request(Command::kRead, 0, {{kRegionBoundary - 1, 4608}}), RequestStatus::kOk);
   std::set<uint64_t> pages;
   for (uint64_t page = 0; page < log.bytes.size() * CHAR_BIT; ++page) {
-    if ((std::to_integer<int>(log.bytes[page / CHAR_BIT]) >> page % CHAR_BIT & 1) != 0) {
+    if (is_page_logged(log, page)) {
       pages.insert(page * kLogPageBytes);
     }
   }
@@ -467,7 +509,7 @@ class VhostMigrationTest : public VhostServerTest {
     client.connect(server.connect());
     client.read_config();
     if (restarts_server) {
-      for (auto& state : server.server->suspend_sessions()) server.server->resume_session(state);
+      server.restart_sessions();
     }
     client.send(TestClient::make_message(RequestType::kSetStatus, uint64_t{8}));
     device.guest_events.clear();
@@ -535,8 +577,10 @@ TEST_F(VhostMigrationTest, ResetGuestIsRefusedAfterARestartOfTheDestination) {
   EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused));
 }
 
-// L13
-TEST_F(VhostMigrationTest, KeeperStopsRingsAtTheirUnfinishedRequestsUnlessThoseAreUnknown) {
+// L13, G16. The parameter says whether the guest continues in another client.
+class VhostKeeperStopTest : public VhostMigrationTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(VhostKeeperStopTest, ExactlyTheUnfinishedRequestsRunAfterward) {
   device.is_paused = true;
   for (const size_t queue_index : {0, 1}) {
     for (uint16_t slot = 0; slot < 2; ++slot) {
@@ -544,25 +588,56 @@ TEST_F(VhostMigrationTest, KeeperStopsRingsAtTheirUnfinishedRequestsUnlessThoseA
     }
     server.run_iterations();
   }
-  for (const size_t index : {3, 0}) device.complete_request(index);
+  for (const size_t index : {3, 0}) device.complete_request(index);  // Queue 1 is out of order.
   server.run_iterations();
   server.context.executes_requests = false;
-  for (auto& state : server.server->suspend_sessions()) server.server->resume_session(state);
-  client.request_stop(0);
-  EXPECT_EQ(client.receive().value().parse<RingState>()->value, 1);
-  client.request_stop(1);
-  EXPECT_EQ(client.receive().value().parse<RingState>()->value, 0);  // Behind the used index.
+  server.restart_sessions();
+  device.resume();
+  for (const uint32_t queue_index : {0, 1}) {
+    submit_request(2, Command::kRead, 0, {{kDataAddress, 512}}, queue_index);
+    client.request_stop(queue_index);
+    EXPECT_EQ(client.receive().value().parse<RingState>()->value, 1);
+  }
   EXPECT_EQ(device.request_count, 4);
+  const uint64_t page = client.rings[1].get_addresses(1).available_user_address / kLogPageBytes;
+  EXPECT_TRUE(is_page_logged(log, page));
+
   server.context.executes_requests = true;
-  client.start_rings();
+  if (GetParam()) {
+    client.discard_inflight_region();
+    client.connect(server.connect());
+  }
+  client.request_start();
   server.run_iterations();
-  EXPECT_EQ(device.request_count, 6);
+  EXPECT_EQ(device.request_count, 8);
+  for (GuestRing& guest_ring : client.rings) {
+    std::vector<uint16_t> slots;
+    while (const auto completion = guest_ring.take_completion()) slots.push_back(completion->slot);
+    EXPECT_THAT(slots, testing::UnorderedElementsAre(0, 1, 2));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Clients, VhostKeeperStopTest, testing::Bool());
+
+// L13
+TEST_F(VhostMigrationTest, StopLogsAUsedRingWhoseServerWasKilledBeforeLoggingIt) {
+  ASSERT_EQ(run_request(Command::kFlush, 0, {}), RequestStatus::kOk);
+  client.send(TestClient::make_message(RequestType::kSetRingEnable, RingState{0, 0}));
+  client.synchronize();
+  std::ranges::fill(log.bytes, std::byte{0});
+  server.context.executes_requests = false;
+  server.restart_sessions();
+  client.stop_rings();
+  const uint64_t event_index_page =
+      (ring.get_addresses(0).used_log_address + (ring.get_size() * sizeof(UsedElement))) /
+      kLogPageBytes;
+  EXPECT_TRUE(is_page_logged(log, event_index_page));
 }
 
 TEST_F(VhostMigrationTest, OnlyAReconnectionLogsAllPages) {
   client.stop_rings();
   client.start_rings(&log);
-  for (auto& state : server.server->suspend_sessions()) server.server->resume_session(state);
+  server.restart_sessions();
   client.synchronize();
   EXPECT_EQ(count_full_log_bytes(), 0);
   client.connect(server.connect());

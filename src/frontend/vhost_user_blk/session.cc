@@ -1,63 +1,59 @@
 #include "frontend/vhost_user_blk/session.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include "base/status_macros.h"
+#include "os/socket_access.h"
 
 namespace remora::vhost {
 namespace {
 
 // QEMU sends a ring's messages without waiting, inside a migration's pause.
 constexpr size_t kBatchMessageCount = 64;
-// Saving the state after each message would lengthen that pause.
-constexpr Duration kSaveDelay = 2ms;
 
 }  // namespace
 
-Session::Session(Reactor& reactor, ExportContext& context, Keeper* keeper, State state)
+Session::Session(Reactor& reactor, ExportContext& context, Registry* registry,
+                 ConnectionRecord::Pointer record)
     : reactor_(reactor),
       context_(context),
-      keeper_(keeper),
-      socket_(state.socket),
-      save_timer_(reactor),
-      executor_(context, memory_, state.committed_blocks),
+      registry_(registry),
+      record_(std::move(record)),
+      record_lock_(record_->acquire_lock()),
+      executor_(context, memory_, record_->get_committed_ranges(), [this] { save_attachment(); }),
       backend_(Queue::Environment{reactor, context, memory_, executor_}) {
-  reactor_.add_descriptor(socket_->get(), EPOLLIN, *this);
-  invalidate_saved_state();
-  close_on_error(restore_state(std::move(state)));
+  reactor_.add_descriptor(record_->get_socket().get(), EPOLLIN, *this);
+  close_on_error(restore_state());
 }
 
 Session::~Session() {
-  if (is_connected()) reactor_.remove_descriptor(socket_->get(), *this);
+  if (is_connected()) release_record()->close_connection();
 }
 
-std::optional<Session::State> Session::get_state() const {
-  if (!is_connected()) return std::nullopt;
-  return State{socket_,
-               configuration_.list_messages(),
-               deferred_message_,
-               reader_.get_partial_message(),
-               backend_->has_started_guest(),
-               needs_keeper(),
-               executor_.list_committed_blocks(),
-               backend_->has_unreported_resume()};
+ConnectionRecord::Pointer Session::release_record() {
+  if (!is_connected()) return nullptr;
+  reactor_.remove_descriptor(record_->get_socket().get(), *this);
+  record_lock_.unlock();
+  return std::move(record_);
 }
 
 const FileDescriptor* Session::get_request_socket() const {
-  return is_connected() && backend_->has_inflight_region() ? socket_.get() : nullptr;
+  return is_connected() && backend_->has_inflight_region() ? &record_->get_socket() : nullptr;
 }
 
-absl::Status Session::restore_state(State state) {
-  for (const Message& message : state.configuration) {
+absl::Status Session::restore_state() {
+  record_->set_suspended(false);
+  for (const Message& message : record_->list_configuration()) {
     Message unsent_reply;
     REMORA_RETURN_IF_ERROR(apply_message(message, unsent_reply).status());
     backend_->reset_announced_size();
   }
-  if (state.has_started_guest) backend_->restore_started_guest(state.has_unreported_resume);
-  reader_.continue_message(std::move(state.partial_message));
-  if (!state.unanswered_request) return absl::OkStatus();
-  return answer_message(*std::move(state.unanswered_request));
+  const ConnectionRecord::GuestHistory history = record_->get_guest_history();
+  if (history.has_started) backend_->restore_started_guest(history.has_unreported_resume);
+  save_attachment();
+  record_->set_guest_history(get_guest_history());
+  REMORA_ASSIGN_OR_RETURN(std::optional<Message> message, record_->get_received_message());
+  return message ? answer_message(*std::move(message)) : absl::OkStatus();
 }
 
 void Session::update() {
@@ -66,7 +62,7 @@ void Session::update() {
   backend_->resume_queues();
   if (!deferred_message_) return;
   const absl::Status status = answer_message(*std::exchange(deferred_message_, {}));
-  if (!deferred_message_) reactor_.modify_descriptor(socket_->get(), EPOLLIN, *this);
+  if (!deferred_message_) reactor_.modify_descriptor(record_->get_socket().get(), EPOLLIN, *this);
   close_on_error(status);
 }
 
@@ -80,9 +76,8 @@ void Session::handle_events(uint32_t /*events*/) {
 }
 
 absl::Status Session::receive_messages() {
-  invalidate_saved_state();
   for (size_t count = 0; count < kBatchMessageCount && !deferred_message_; ++count) {
-    REMORA_ASSIGN_OR_RETURN(std::optional<Message> message, reader_.read_message(socket_->get()));
+    REMORA_ASSIGN_OR_RETURN(std::optional<Message> message, record_->receive_message());
     if (!message) break;
     REMORA_RETURN_IF_ERROR(answer_message(*std::move(message)));
   }
@@ -96,27 +91,32 @@ absl::Status Session::answer_message(Message message) {
   REMORA_ASSIGN_OR_RETURN(const Backend::Outcome outcome, apply_message(message, reply));
   if (outcome == Backend::Outcome::kDeferred) {
     deferred_message_ = std::move(message);
-    reactor_.modify_descriptor(socket_->get(), 0, *this);
+    reactor_.modify_descriptor(record_->get_socket().get(), 0, *this);
     return absl::OkStatus();
   }
-  invalidate_saved_state();
-  if (outcome == Backend::Outcome::kStopped) return send_last_stop_reply(reply);
-  if (outcome == Backend::Outcome::kApplied) {
-    if ((message.header.flags & kFlagNeedsReply) == 0) return absl::OkStatus();
-    reply.append(uint64_t{0});
+  save_attachment();
+  executor_.reset_ownership_result();
+  if (outcome == Backend::Outcome::kApplied && (message.header.flags & kFlagNeedsReply) == 0) {
+    record_->begin_reply(/*reply_bytes=*/0, get_guest_history());
+  } else {
+    if (outcome == Backend::Outcome::kApplied) reply.append(uint64_t{0});
+    REMORA_RETURN_IF_ERROR(send_reply(reply, outcome == Backend::Outcome::kStopped));
   }
-  return send_message(socket_->get(), reply);
+  return record_->finish_message();
 }
 
-// A disconnection between the clearing of the marks and QEMU's reading of the log would go
-// undetected. With the hold, a crash there leaves QEMU waiting for the payload, or unaffected.
-absl::Status Session::send_last_stop_reply(const Message& reply) {
+absl::Status Session::send_reply(const Message& reply, bool is_last_stop) {
+  const std::vector<std::byte> bytes = encode_message(reply);
+  record_->begin_reply(bytes.size(), get_guest_history());
+  if (!is_last_stop) return record_->send_reply_prefix(bytes, reply.descriptors);
+  // If every holder of the record were killed between the clearing of the marks and QEMU's reading
+  // of the log, the disconnection would go undetected. With the hold, QEMU sees none.
   REMORA_RETURN_IF_ERROR(check_memory());
-  REMORA_ASSIGN_OR_RETURN(hold_, ConnectionHold::create(socket_));
-  REMORA_RETURN_IF_ERROR(send_with_descriptors(socket_->get(), view_struct(reply.header),
-                                               {&hold_->get_descriptor(), 1}));
+  REMORA_ASSIGN_OR_RETURN(hold_, record_->create_hold());
+  REMORA_RETURN_IF_ERROR(
+      record_->send_reply_prefix(view_struct(reply.header), {&hold_->get_descriptor(), 1}));
   backend_->clear_log_marks();
-  REMORA_RETURN_IF_ERROR(send_with_descriptors(socket_->get(), reply.payload, {}));
+  REMORA_RETURN_IF_ERROR(record_->send_reply_prefix(bytes, {}));
   if (!backend_->expects_status_reset()) hold_.reset();
   return absl::OkStatus();
 }
@@ -134,12 +134,10 @@ absl::StatusOr<Backend::Outcome> Session::apply_message(const Message& message, 
     region.append(InflightDescription{InflightRegion::kRange});
     REMORA_ASSIGN_OR_RETURN(region.descriptors.emplace_back(), InflightRegion::create_file());
     REMORA_RETURN_IF_ERROR(apply_message(region, reply).status());
+    REMORA_RETURN_IF_ERROR(record_->add_configuration(region));
   }
   absl::StatusOr<Backend::Outcome> outcome = backend_->handle_message(message, reply);
-  if (outcome.ok()) {
-    if (*outcome != Backend::Outcome::kDeferred) configuration_.record_message(message);
-    return outcome;
-  }
+  if (outcome.ok()) return outcome;
   return absl::InvalidArgumentError(fmt::format("request={}: {}",
                                                 static_cast<uint32_t>(message.header.type),
                                                 std::string(outcome.status().message())));
@@ -147,34 +145,20 @@ absl::StatusOr<Backend::Outcome> Session::apply_message(const Message& message, 
 
 // Ends this connection, which tells the keeper that its state has been taken.
 absl::Status Session::resume_kept_connection(const Message& message) {
-  ucred peer{};
-  socklen_t size_bytes = sizeof peer;
-  if (keeper_ == nullptr ||
-      getsockopt(socket_->get(), SOL_SOCKET, SO_PEERCRED, &peer, &size_bytes) != 0 ||
-      peer.uid != geteuid()) {
+  if (registry_ == nullptr || !has_privileged_peer(record_->get_socket().get())) {
     return absl::PermissionDeniedError("only the daemon's user may return a kept connection");
   }
-  REMORA_ASSIGN_OR_RETURN(const SharedDescriptor saved_state, message.get_descriptor());
-  REMORA_RETURN_IF_ERROR(keeper_->resume_state(*saved_state));
+  REMORA_ASSIGN_OR_RETURN(const SharedDescriptor restart_state, message.get_descriptor());
+  REMORA_RETURN_IF_ERROR(registry_->resume_kept_connection(*restart_state));
   return absl::UnavailableError("");
 }
 
-void Session::invalidate_saved_state() {
-  saved_state_.reset();
-  if (keeper_ != nullptr) save_timer_.start(kSaveDelay, [this] { save_state(); });
+ConnectionRecord::GuestHistory Session::get_guest_history() const {
+  return {backend_->has_started_guest(), backend_->has_unreported_resume()};
 }
 
-void Session::save_state() {
-  std::optional<State> state = get_state();
-  if (!state || !state->needs_keeper) return keeper_->handle_unkept_connection();
-  state->committed_blocks.clear();  // Later requests reuse the keys while the state is saved.
-  absl::StatusOr<SharedDescriptor> descriptor = keeper_->save_state(*std::move(state));
-  if (descriptor.ok()) {
-    saved_state_.emplace(*std::move(descriptor));
-  } else {
-    spdlog::warn("volume {}: a crash would close its vhost-user connection: {}", context_.name,
-                 std::string(descriptor.status().message()));
-  }
+void Session::save_attachment() {
+  if (registry_ != nullptr) registry_->save_attachment(*record_);
 }
 
 void Session::close_on_error(const absl::Status& status) {
@@ -184,16 +168,11 @@ void Session::close_on_error(const absl::Status& status) {
                  std::string(status.message()));
   }
   executor_.abandon_requests();
-  save_timer_.cancel();
-  saved_state_.reset();
   backend_.reset();
   hold_.reset();
   deferred_message_.reset();
-  configuration_ = {};
+  release_record()->close_connection();
   memory_ = {};  // Last, so that the thread that unmaps a file also frees it.
-  reactor_.remove_descriptor(socket_->get(), *this);
-  socket_.reset();
-  if (keeper_ != nullptr) keeper_->handle_unkept_connection();
   context_.schedule_update();
 }
 

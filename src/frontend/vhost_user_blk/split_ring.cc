@@ -120,12 +120,14 @@ void SplitRing::clear_log_mark(GuestMemory& memory, InflightRecord& record) {
   if (memory.write(guest_address, view_struct(marks))) store_shared(record.log_mark_address, 0);
 }
 
-void SplitRing::set_size_mark(uint64_t device_bytes) {
-  // A reset is a stop too, and a new kernel may have reused the ring's memory before it.
+// A reset is a stop too, and a new kernel may have reused the ring's memory before it.
+bool SplitRing::is_intact() const {
   const uint16_t untaken_count = load_shared(available_header_->index) - available_index_;
-  const bool is_intact =
-      used_index_ != 0 && load_shared(used_header_->index) == used_index_ && untaken_count <= size_;
-  if (is_intact && (load_shared(used_header_->flags) & kSizeMarkMask) == 0)
+  return load_shared(used_header_->index) == used_index_ && untaken_count <= size_;
+}
+
+void SplitRing::set_size_mark(uint64_t device_bytes) {
+  if (used_index_ != 0 && is_intact() && (load_shared(used_header_->flags) & kSizeMarkMask) == 0)
     set_used_flag(make_size_mark(device_bytes), true);
 }
 
@@ -181,10 +183,21 @@ absl::Status SplitRing::take_chain(DescriptorChain& chain) {
   return absl::OkStatus();
 }
 
-uint16_t SplitRing::get_first_unfinished_index() const {
-  const bool is_reordered =
-      (load_shared(used_header_->flags) & get_reorder_mark(has_event_index_)) != 0;
-  return is_reordered && has_chains() ? used_index_ - 1 : used_index_;
+// A driver does not read these elements, nor reuse them before the used index has passed them.
+uint16_t SplitRing::requeue_recovered_chains() {
+  const uint16_t reorder_mark = get_reorder_mark(has_event_index_);
+  if (!is_intact() || (load_shared(used_header_->flags) & reorder_mark) == 0) return used_index_;
+  for (uint16_t index = used_index_; const uint16_t head_index : recovered_heads_)
+    store_shared(available_heads_[get_slot(index++)], head_index);
+  memory_.log_user_write(addresses_.available_user_address,
+                         sizeof(RingHeader) + (size_ * sizeof(uint16_t)));
+  set_used_flag(reorder_mark, false);
+  return used_index_;
+}
+
+void SplitRing::log_used_ring() {
+  log_used_write(used_header_, sizeof(RingHeader) + (size_ * sizeof(UsedElement)) +
+                                   (has_event_index_ ? sizeof(uint16_t) : 0));
 }
 
 void SplitRing::record_progress(uint16_t head_index, uint8_t completed_part_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -57,6 +58,9 @@ class SplitRing {
 
   // True while chains that were in flight before recover_state() have not been taken again.
   bool has_recovered_chains() const { return !recovered_heads_.empty(); }
+  bool is_recovered_head(uint16_t head_index) const {
+    return std::ranges::binary_search(recovered_heads_, head_index);
+  }
   bool has_chains() const;
   // Writes to the used ring's first element, unless that is published.
   void mark_served();
@@ -67,9 +71,10 @@ class SplitRing {
   absl::Status take_chain(DescriptorChain& chain);
   // The count of chains taken since the guest's last reset, modulo 2^16.
   uint16_t get_available_index() const { return available_index_; }
-  // The available index from which a device without the record can continue. If there is none,
-  // returns one with which QEMU refuses to load the guest.
-  uint16_t get_first_unfinished_index() const;
+  // Makes the recovered chains the next ones in the available ring after the used index, and
+  // returns that index. A device without the record can continue from it. No chain has been taken.
+  uint16_t requeue_recovered_chains();
+  void log_used_ring();
 
   // A recovered chain has the last count that was recorded, which must be below 255.
   void record_progress(uint16_t head_index, uint8_t completed_part_count);
@@ -85,6 +90,7 @@ class SplitRing {
  private:
   uint16_t get_slot(uint16_t index) const { return index & (size_ - 1); }
   uint16_t& get_available_event() const;
+  bool is_intact() const;
   void set_log_mark();
   void set_used_flag(uint16_t flag, bool is_set);
   void store_used_field(uint16_t& field, uint16_t value);
@@ -110,7 +116,7 @@ class SplitRing {
   uint64_t next_position_ = 0;
   uint64_t completed_end_position_ = 0;  // Above that of every completed chain.
   std::vector<uint16_t> unpublished_heads_;
-  std::vector<uint16_t> recovered_heads_;
+  std::vector<uint16_t> recovered_heads_;  // Ascending.
 };
 
 }  // namespace remora::vhost

@@ -30,6 +30,11 @@ class MemoryDevice final : public BlockDevice {
     submit(offset_bytes, size_bytes, std::move(done),
            [](MutableBytes range) { std::ranges::fill(range, std::byte{0}); });
   }
+  // Neither skips nor adds a block.
+  void write_with_progress(TrackedWrite request, Completion done) override {
+    last_write_progress = request.progress;
+    BlockDevice::write_with_progress(std::move(request), std::move(done));
+  }
   void get_extents(uint64_t offset_bytes, uint64_t size_bytes, ExtentsCompletion done) override {
     auto extents = std::make_shared<std::vector<AllocationExtent>>();
     submit(
@@ -73,6 +78,7 @@ class MemoryDevice final : public BlockDevice {
   size_t expedited_count = 0;
   uint64_t blocked_bytes = 0;
   std::vector<GuestEvent> guest_events;
+  WriteProgress last_write_progress;
 
  private:
   void submit(uint64_t offset_bytes, uint64_t size_bytes, Completion done,

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <climits>
 #include <functional>
 
 #include "base/check.h"
@@ -23,6 +24,10 @@ struct MemoryFile {
   std::unique_ptr<SharedMemory> mapping;
   MutableBytes bytes;
 };
+
+inline bool is_page_logged(const MemoryFile& log, uint64_t page) {
+  return (std::to_integer<int>(log.bytes[page / CHAR_BIT]) >> page % CHAR_BIT & 1) != 0;
+}
 
 // A vhost-user client with a guest's memory, which sends what QEMU 7.2 sends. It aborts if the
 // server fails. The memory begins with the rings, and has two adjacent regions.

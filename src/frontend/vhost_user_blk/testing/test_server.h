@@ -17,6 +17,12 @@ struct TestServer {
     return std::move(client_socket);
   }
 
+  // Continues each connection from only the handle of its record, as another process would.
+  void restart_sessions() {
+    for (const auto& record : server->suspend_sessions())
+      server->resume_session(ConnectionRecord::open(record->get_handle()).value());
+  }
+
   // Nothing here waits for time, so a count of iterations bounds what can still happen. In each
   // the reactor prepares to sleep, and a posted callback wakes it.
   void run_iterations(size_t count = 100) {

@@ -19,8 +19,17 @@ def list_keeper_ids(cluster: Cluster | Deployment, host: str) -> list[int]:
     return process_ids
 
 
+def wait_for_single_keeper(cluster: Cluster | Deployment, host: str,
+                           replaced_id: int | None = None) -> int:
+    """Returns its process id, which differs from `replaced_id`."""
+    return wait_until(lambda: list_keeper_ids(cluster, host),
+                      lambda ids: len(ids) == 1 and replaced_id not in ids, "a single keeper")[0]
+
+
 def kill_daemon_and_keeper(cluster: Cluster | Deployment, host: str) -> None:
-    """Unlike a crash of the daemon alone, this disconnects a guest that migrates or is paused."""
-    process_ids = wait_until(lambda: list_keeper_ids(cluster, host), description="the keeper")
-    os.kill(process_ids[-1], signal.SIGKILL)
+    """Without a supervisor that has a descriptor store, this disconnects vhost-user guests."""
+    keeper_id = wait_for_single_keeper(cluster, host)
+    daemon_id = int(re.findall(r"starting remora \S+ with pid (\d+)", cluster.read_log(host))[-1])
+    os.kill(daemon_id, signal.SIGSTOP)  # It would start another keeper.
+    os.kill(keeper_id, signal.SIGKILL)
     cluster.kill(host)
