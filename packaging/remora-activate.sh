@@ -59,6 +59,7 @@ else
 fi
 
 # Records the domains that started before 0.4.0 in their volumes, and reserves their sockets.
+# Starts the monitor of each domain that has none.
 if [ -d "$root/run/remora-libvirt" ]; then
   for uuid in $(virsh --connect qemu:///system list --uuid); do
     virsh --connect qemu:///system dumpxml "$uuid" | "$root/usr/bin/remora" libvirt-hook record ||

@@ -41,3 +41,5 @@ the two hooks and another host writes, the next start on this host is refused on
 An independent model tester of clients found that an abort returns a volume to the previous writer's own attachment, so a saved
 destination was restored over that source's later writes. The record now also has the last write's sequence, which
 `previous_writer_id` includes.
+
+**Later.** A restore without metadata is now refused, and a migration needs the owner's monitor: see [the design](../one-writing-instance.md).

@@ -20,3 +20,5 @@ would only shorten the window. `test_only_one_nbd_instance_writes_if_libvirt_run
 
 **Tests.** `test_volumes_follow_a_running_destination_without_the_release_of_the_source` and
 `test_volume_returns_to_no_source_that_has_released_its_domain`.
+
+**Later.** A resumed source now cancels the preparation before it writes: see [the design](../one-writing-instance.md).

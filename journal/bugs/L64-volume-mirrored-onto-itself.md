@@ -48,3 +48,5 @@ These designs were rejected without code:
   programs use, and break a storage migration whose XML omits the alias.
 
 **Tests.** `test_libvirt_mirror.py`, `DelayedFirstWriteTest` and `DomainStatusTest`.
+
+**Later.** A killed watcher no longer admits the write: see [the design](../one-writing-instance.md).

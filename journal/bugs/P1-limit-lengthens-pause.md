@@ -14,3 +14,5 @@ limit. A request of 1 MiB at 1 MiB/s must wait up to 1 s, and the server sees th
 The limit would have to end at the preparation, which may last for hours. The expected failure is in `test_nbd_known_issues.py`.
 
 **Tests.** Those marked P1 in `server_test.cc` and `throttled_device_test.cc`.
+
+**Later.** Under libvirt, the limit no longer delays the pause of an NBD disk: see [the design](../one-writing-instance.md).

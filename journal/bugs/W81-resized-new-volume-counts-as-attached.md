@@ -13,3 +13,5 @@
 - **Limit:** the migration is still refused during the takeover that begins such a move, and after a move that a host of 0.4.0 has made.
 - **Cost:** one more field in the volume's record.
 - **Test:** `ConfirmedChangeGivesANewVolumeNoEpoch`.
+
+**Later.** The hook now waits for the takeover that begins a move: see [the design](../one-writing-instance.md).

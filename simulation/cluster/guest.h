@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "io/block_device.h"
+#include "io/switchover_listener.h"
 #include "simulation/checkers/volume_monitor.h"
 #include "simulation/io/process.h"
 
@@ -24,7 +25,7 @@ class GuestExporter;
 
 // The guest of one attachment, for as long as its export exists. It issues bursts of requests, also
 // after its attachment has ended, and reports each result to the volume's checkers.
-class Guest final : public Export {
+class Guest final : public Export, public SwitchoverListener {
  public:
   Guest(GuestExporter& exporter, MonitoredVolume& volume, AttachmentId id, BlockDevice& device);
   Guest(const Guest&) = delete;
@@ -35,6 +36,15 @@ class Guest final : public Export {
   static AttachmentId parse_uri(const std::string& uri);
   ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
+
+  // A simulated guest has one volume, so only its outgoing phase matters.
+  void set_attachment(IncomingAttachment& /*attachment*/) override {}
+  void handle_preparation(const std::string& /*domain_uuid*/) override {}
+  void handle_preparation_end() override {}
+  void handle_earlier_switchover(const std::string& /*domain_uuid*/) override {}
+  bool admit_writes() override { return true; }
+  OutgoingPhase poll_outgoing_phase() override { return outgoing_phase_; }
+  void set_outgoing_phase(OutgoingPhase phase) { outgoing_phase_ = phase; }
 
   uint64_t get_size_bytes() const { return device_.get_size_bytes(); }
 
@@ -68,6 +78,7 @@ class Guest final : public Export {
   BlockDevice& device_;
   std::map<Tick, PendingRequest> pending_requests_;
   Duration reconnect_time_{};  // After an error, a guest may disconnect until this time.
+  OutgoingPhase outgoing_phase_ = OutgoingPhase::kUnmonitored;
   bool is_full_check_scheduled_ = false;
   Lifetime lifetime_;
 };

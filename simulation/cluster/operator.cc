@@ -240,6 +240,10 @@ void Operator::migrate_volume(MonitoredVolume& volume, const std::string& host,
   auto request = make_request<proto::MigrateVolumeRequest>(volume);
   request.set_host(host);
   if (is_preparation) {
+    if (!incoming_domain_uuid_.empty()) {
+      request.mutable_vm()->set_uuid(incoming_domain_uuid_);
+      request.mutable_vm()->set_is_incoming(true);
+    }
     return call_leader(rpc::kPrepareMigration, request,
                        [this, &volume, host](const proto::AttachmentInfo& /*info*/) {
                          const Command next = environment_.get_random().draw_element(

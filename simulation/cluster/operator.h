@@ -25,6 +25,8 @@ class Operator {
   void create_volume();
   // `host` is ignored by commands that take none, and `volume` by those that concern a host.
   void send_command(Command command, MonitoredVolume& volume, const std::string& host);
+  // Makes later preparations those of the libvirt hook.
+  void set_incoming_domain(std::string uuid) { incoming_domain_uuid_ = std::move(uuid); }
   void force_deletion(const MonitoredVolume& volume);
   void repeat_resize(const MonitoredVolume& volume);
   void limit_volume(MonitoredVolume& volume, uint64_t iops);
@@ -69,6 +71,7 @@ class Operator {
   bool is_active_ = false;
   size_t pending_count_ = 0;
   size_t created_volume_count_ = 0;
+  std::string incoming_domain_uuid_;
   absl::Status last_status_;
 };
 

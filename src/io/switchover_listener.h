@@ -1,17 +1,56 @@
+// What an attachment and its export tell each other about the migrations of a libvirt domain.
 #pragma once
 
 #include <string>
 
+#include "base/callback.h"
+
 namespace remora {
 
-// An Export implements this too if it must know that its attachment is a migration's destination.
+// What libvirt has saved about a migration away from this host. A domain's monitor sends the last
+// four values, and outlives upgrades, so they must not change.
+enum class OutgoingPhase : char {
+  kUnmonitored = 'u',     // The export has never had a monitor.
+  kQueryPending = 'q',    // The monitor has not answered for the current status file yet.
+  kMonitorFailed = 'f',   // It has exited, or the status file is inaccessible.
+  kNeverPaused = 'n',     // No migration runs, and none can have sent all of the guest's state.
+  kMigrating = 'm',       // One runs, so libvirt has not resumed the guest after it.
+  kSwitchingOver = 's',   // The same, and it has paused the guest.
+  kMayHaveResumed = 'r',  // None runs, and an earlier one may have sent all of the guest's state.
+};
+
+// The attachment, as the export of a domain that has migrated here uses it.
+class IncomingAttachment {
+ public:
+  virtual ~IncomingAttachment() = default;
+  // True if it serves, and no abort can return the volume to a migration's source.
+  virtual bool is_migration_final() const = 0;
+  // True if it has ended, and the volume may have stayed with the source or returned to it.
+  virtual bool is_migration_aborted() const = 0;
+  // Makes the migration final, with a write that changes no data. `done` also runs after a failure,
+  // and may run at once.
+  virtual void finalize_migration(Callback<void()> done) = 0;
+  // For the writes that SwitchoverListener::admit_writes() has delayed. Neither acts at once.
+  virtual void retry_delayed_writes() = 0;
+  virtual void fail_delayed_writes() = 0;
+};
+
+// An Export implements this too if libvirt domains can use it.
 class SwitchoverListener {
  public:
   virtual ~SwitchoverListener() = default;
+  // Precedes the other calls. `attachment` outlives the export.
+  virtual void set_attachment(IncomingAttachment& attachment) = 0;
   // `domain_uuid` is empty unless a libvirt domain is arriving. It may be repeated with a new one.
   virtual void handle_preparation(const std::string& domain_uuid) = 0;
   // The attachment serves, or has ended.
   virtual void handle_preparation_end() = 0;
+  // The volume switched over to this domain before the daemon's restart.
+  virtual void handle_earlier_switchover(const std::string& domain_uuid) = 0;
+  // False while the migration to this host is not final for all of the domain's volumes.
+  virtual bool admit_writes() = 0;
+  // Never blocks. Call it again later after kQueryPending.
+  virtual OutgoingPhase poll_outgoing_phase() = 0;
 };
 
 }  // namespace remora

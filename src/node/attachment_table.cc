@@ -251,6 +251,15 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
     auto guest_export = exporter_.create_export(host_.loop, record.name(), id, *entry.meter);
     if (!guest_export.ok()) return guest_export.status();
     entry.guest_export = *std::move(guest_export);
+    if (auto* listener = dynamic_cast<SwitchoverListener*>(entry.guest_export.get())) {
+      entry.write_gate =
+          std::make_unique<DomainWriteGate>(host_.loop, *entry.attachment, *listener);
+      entry.device->set_pause_query(
+          std::bind_front(&DomainWriteGate::get_migration_pause, entry.write_gate.get()));
+      if (identity.has_vm() && record.attachment().id() == identity.id() &&
+          record.has_predecessor())
+        listener->handle_earlier_switchover(identity.vm().uuid());
+    }
     entry.guest_export->set_attachment_reader([this, &attachment = *entry.attachment] {
       const VolumeId volume_id = attachment.get_volume_id();
       proto::AttachmentRestartState state = attachment.make_restart_state();

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "node/domain_write_gate.h"
 #include "node/metered_device.h"
 #include "node/ownership_reporter.h"
 #include "node/throttled_device.h"
@@ -47,6 +48,9 @@ class AttachmentTable {
     return nullptr;
   }
   OwnershipReporter& get_reporter(AttachmentId id) const { return *entries_.at(id).reporter; }
+  DomainWriteGate* find_write_gate(AttachmentId id) const {
+    return entries_.contains(id) ? entries_.at(id).write_gate.get() : nullptr;
+  }
   // Empty for an internal attachment.
   ExportAddresses get_addresses(AttachmentId id) const;
   // Zero for an internal or unknown attachment.
@@ -62,6 +66,7 @@ class AttachmentTable {
   struct Entry {
     std::unique_ptr<Attachment> attachment;
     std::unique_ptr<OwnershipReporter> reporter;
+    std::unique_ptr<DomainWriteGate> write_gate;  // Null unless the export is a SwitchoverListener.
     // These three are null for an internal attachment. Each passes requests to the one above.
     std::unique_ptr<ThrottledDevice> device;
     std::unique_ptr<MeteredDevice> meter;

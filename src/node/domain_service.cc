@@ -3,17 +3,6 @@
 #include "proto/attachments.pb.h"
 
 namespace remora {
-namespace {
-
-bool has_written_since_migration(Attachment* attachment) {
-  const Owner* owner = attachment != nullptr ? attachment->get_owner() : nullptr;
-  return owner != nullptr && owner->is_serving() &&
-         owner->get_effective_record().has_predecessor() &&
-         owner->get_stream().get_last_sequence() >
-             Sequence(owner->get_effective_record().predecessor().release_sequence());
-}
-
-}  // namespace
 
 void add_domain_handler(const AttachmentTable& attachments, rpc::Server& server) {
   server.add_handler(
@@ -24,10 +13,18 @@ void add_domain_handler(const AttachmentTable& attachments, rpc::Server& server)
         report.set_is_claimed(state != DomainState::kNone);
         report.set_is_running(state == DomainState::kRunning);
         Attachment* attachment = attachments.find_attachment(id);
-        report.set_has_written(has_written_since_migration(attachment));
+        report.set_has_written(attachment != nullptr && attachment->has_written_since_migration());
         report.set_is_unserved(attachment == nullptr || !attachment->get_serving_owner({}).ok());
         report.set_has_started_guest(attachment != nullptr && attachment->has_started_guest());
-        responder.reply(report);
+        DomainWriteGate* gate = attachments.find_write_gate(id);
+        if (gate == nullptr || !report.is_running()) return responder.reply(report);
+        gate->query_outgoing_phase(
+            [report, responder = std::move(responder)](OutgoingPhase phase) mutable {
+              report.set_is_migrating_out(phase == OutgoingPhase::kMigrating ||
+                                          phase == OutgoingPhase::kSwitchingOver);
+              report.set_has_failed_monitor(phase == OutgoingPhase::kMonitorFailed);
+              responder.reply(report);
+            });
       });
 }
 

@@ -25,6 +25,14 @@ void ThrottledDevice::submit_request(bool is_write, uint64_t cost_bytes, Functio
   if (!has_started_(is_write) || (waiting_requests_.empty() && try_admit(cost_bytes)))
     return start();
   waiting_requests_.push_back({cost_bytes, std::move(start)});
+  schedule_pause_check();
+}
+
+void ThrottledDevice::schedule_pause_check() {
+  if (!get_pause_ || waiting_requests_.empty() || pause_timer_.is_running()) return;
+  pause_timer_.start(get_pause_() == MigrationPause::kNotExpected ? 100ms : 1ms, [this] {
+    get_pause_() == MigrationPause::kStarted ? expedite_requests() : schedule_pause_check();
+  });
 }
 
 // Starts the timer if it returns false.

@@ -8,6 +8,9 @@
 
 namespace remora {
 
+// The guest's pause for an outgoing migration, which NBD does not announce.
+enum class MigrationPause : uint8_t { kNotExpected, kExpected, kStarted };
+
 // Holds a guest's requests, in order, until the volume's limits allow them. A read or a write costs
 // one operation and its bytes; a discard or zeroing costs one operation; extents are free. After an
 // idle time, kBurstDuration's worth passes at once. The frontends bound the waiting requests.
@@ -21,6 +24,8 @@ class ThrottledDevice final : public BlockDevice {
   ThrottledDevice(EventLoop& loop, BlockDevice& device, Callback<bool(bool is_write)> has_started)
       : loop_(loop), device_(device), has_started_(std::move(has_started)), timer_(loop) {}
 
+  // `get_pause` is polled while requests wait. kStarted has the effect of expedite_requests().
+  void set_pause_query(Callback<MigrationPause()> get_pause) { get_pause_ = std::move(get_pause); }
   // Also applies to the requests that wait.
   void set_limits(const proto::IoLimits& limits);
   bool has_waiting_request() const { return !waiting_requests_.empty(); }
@@ -63,16 +68,19 @@ class ThrottledDevice final : public BlockDevice {
   void submit_request(bool is_write, uint64_t cost_bytes, Function start);
   bool try_admit(uint64_t cost_bytes);
   void start_waiting_requests();
+  void schedule_pause_check();
   void forward_abandoned_writes();
 
   EventLoop& loop_;
   BlockDevice& device_;
   Callback<bool(bool is_write)> has_started_;
+  Callback<MigrationPause()> get_pause_;
   Bucket operations_;
   Bucket bytes_;
   std::deque<Request> waiting_requests_;
   std::vector<AbandonedWrite> abandoned_writes_;
   Timer timer_;
+  Timer pause_timer_{loop_};
 };
 
 }  // namespace remora

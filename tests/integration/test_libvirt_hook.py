@@ -36,7 +36,17 @@ class Domain:
                      f"<devices>{disks}</devices></domain>")
 
     def run_hook(self, operation, *options):
-        assert self._run_hook(operation, self._xml, options) == ""
+        has_edited_xml = operation == "migrate" and "<metadata>" in self._xml
+        assert bool(self._run_hook(operation, self._xml, options)) == has_edited_xml
+
+    def add_metadata(self, source):
+        """Names the attachments of `source`, as the XML that it sends in a migration does."""
+        entries = "".join(f"<attachment volume='{name}' id='0x{link.readlink().stem}'/>"
+                          for name, link in source._sockets.items())
+        self._xml = self._xml.replace(
+            "<devices>", f"<metadata><attachments xmlns='urn:remora:attachments'>{entries}"
+                         "</attachments></metadata><devices>")
+        return self
 
     def run_restore_hook(self, metadata):
         self._run_hook("restore", self._xml.replace("<devices>", metadata + "<devices>"), [])
@@ -176,7 +186,7 @@ def test_domain_stays_recorded_if_its_migration_was_prepared_before_its_activati
     (source.link_directory / "data/nbd").symlink_to(socket_path)
     (source.link_directory / "data/domain").write_text(str(DOMAIN_UUID))
     source.run_hook("record")
-    destination = Domain(deployment, "host1", ["data"]).receive_migration()
+    destination = Domain(deployment, "host1", ["data"]).add_metadata(source).receive_migration()
     volumes[0].run("migrate", "--to host1 --force")
     volumes[0].wait_for_status(lambda status: status["owner"] == "host1", "the switchover")
     with pytest.raises(CommandError, match="in use by the libvirt domain"):

@@ -13,7 +13,6 @@ from tests.integration.test_libvirt_hook import BLOCK, Domain, get_hosts
 from tests.integration.test_libvirt_hook_faults import lock_pid_file, restart_placement
 from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
-from tests.support.known_bugs import expect_bug
 
 deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
 
@@ -110,8 +109,7 @@ def test_start_of_another_domain_does_not_split_a_pending_release(deployment, vo
     restart_placement(deployment)
     other_domain.run_hook("release")
     destination.wait_for_release()
-    with expect_bug("W99"):
-        assert get_hosts(volumes) == {(None, None)}
+    assert get_hosts(volumes) == {(None, None)}
     source.disconnect()
 
 
@@ -153,10 +151,10 @@ def test_pending_release_keeps_the_disk_of_a_restarted_source(deployment, volume
     deployment.add_host("host3")
     source = Domain(deployment, "host3")
     source.run_hook("prepare")
-    destination = Domain(deployment, "host0", ["data"]).receive_migration()
+    destination = Domain(deployment, "host0", ["data"]).add_metadata(source).receive_migration()
     destination.write_all()
     for operation in ("migrate", "prepare"):  # Later, or that write would switch `log` over too.
-        Domain(deployment, "host0", ["log"]).run_hook(operation)
+        Domain(deployment, "host0", ["log"]).add_metadata(source).run_hook(operation)
     assert get_hosts(volumes[1:]) == {("host3", "host0")}
     deployment.kill("host3")
     with pytest.raises(CommandError):

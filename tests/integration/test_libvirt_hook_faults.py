@@ -128,7 +128,7 @@ def test_unwritten_volume_returns_once_its_source_answers(deployment, volumes):
     source = Domain(deployment, "host3")
     source.run_hook("prepare", "--pid-directory", deployment.directory)
     with lock_pid_file(deployment):
-        destination = Domain(deployment, "host0").receive_migration()
+        destination = Domain(deployment, "host0").add_metadata(source).receive_migration()
         volumes[0].run("migrate", "--to host0 --force")
         deployment.kill("host3")
         with pytest.raises(CommandError, match="host3"):
@@ -142,13 +142,14 @@ def test_unwritten_volume_returns_once_its_source_answers(deployment, volumes):
         handle.pwrite(BLOCK, 0)
 
 
-def test_stale_source_loses_a_volume_that_it_took_back_by_itself(deployment, volumes):
+def test_stale_source_cannot_take_an_unwritten_volume_back(deployment, volumes):
     """L39"""
     source = Domain(deployment, "host0").start()
     destination = Domain(deployment, "host1").receive_migration()
     destination.handles["data"].pwrite(BLOCK, 0)
     volumes[1].run("migrate", "--to host1 --force")
-    volumes[1].run("abort-migration")
+    with pytest.raises(CommandError, match="already written"):
+        volumes[1].run("abort-migration")
     destination.stop()
     with pytest.raises(nbd.Error, match="not permitted"):
         source.handles["log"].pwrite(BLOCK, 0)

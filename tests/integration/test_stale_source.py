@@ -37,7 +37,7 @@ def test_first_nbd_write_takes_a_volume_that_has_not_reconnected(deployment, vol
         source.handles["log"].pwrite(BLOCK, 0)
 
 
-def test_first_nbd_write_does_not_wait_for_an_unused_or_aborted_volume(deployment, volumes):
+def test_first_nbd_write_takes_an_unused_volume_and_fails_after_an_abort(deployment, volumes):
     source = Domain(deployment, "host0").start()
     destination = Domain(deployment, "host1").receive_migration()
     destination.handles.pop("log").shutdown()
@@ -47,7 +47,10 @@ def test_first_nbd_write_does_not_wait_for_an_unused_or_aborted_volume(deploymen
     source.start()
     destination.receive_migration()
     volumes[1].run("abort-migration")
-    destination.handles["data"].pwrite(BLOCK, 0)
+    with pytest.raises(nbd.Error, match="not permitted"):
+        destination.handles["data"].pwrite(BLOCK, 0)
+    destination.stop()
+    source.write_all()
 
 
 @pytest.mark.parametrize("has_written", [False, True])
@@ -65,7 +68,8 @@ def test_resumed_source_waits_for_the_hook_of_the_destination(deployment, volume
     destination.disconnect()
     client.start_ring()
     client.start_write(0, BLOCK)
-    wait_until(lambda: "waits for the libvirt hook" in deployment.read_log("host0")
+    expected_text = "aborting its migration" if has_written else "waits for the libvirt hook"
+    wait_until(lambda: expected_text in deployment.read_log("host0")
                or volumes[1].get_status()["owner"] == "host0", description="the source's abort")
     assert get_hosts(volumes) == {("host1", None)}
     destination.stop()

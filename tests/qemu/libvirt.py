@@ -15,6 +15,7 @@ from tests.qemu.machine import KERNEL_COMMAND_LINE, get_memory_size_kib, is_kvm_
 from tests.qemu.protocols import GuestShell
 from tests.support.cluster import BUILD_DIRECTORY, CommandError, Json
 from tests.support.deployment import Deployment
+from tests.support.hook_processes import kill_hook_processes
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 DOMAIN_NAME = "vm"
@@ -134,10 +135,19 @@ class LibvirtHost(GuestShell):
     def kill_qemu(self) -> None:
         self._end_process(f"run/libvirt/qemu/{DOMAIN_NAME}.pid", "KILL")
 
+    def kill_hook_processes(self) -> None:
+        kill_hook_processes(self._directory / "state")
+
+    def record_domain(self) -> None:
+        """Runs the hook as remora-activate does."""
+        subprocess.run([*self._make_nsenter_command(),
+                        "env", f"PATH={self._directory}/bin:/usr/bin", "remora", "libvirt-hook",
+                        "record", "--pid-directory", self._directory / "state"],
+                       input=self.run_domain_command("dumpxml"), text=True, check=True)
+
     def hide_processes(self) -> None:
         """Sets hidepid=2 on the /proc of this host's private mount and PID namespaces."""
-        subprocess.run(["nsenter", f"--pid=/proc/{self._process_id}/ns/pid_for_children",
-                        f"--mount=/proc/{self._process_id}/ns/mnt",
+        subprocess.run([*self._make_nsenter_command(),
                         "mount", "-o", "remount,hidepid=2", "/proc"], check=True)
 
     def restart_daemon(self) -> None:
@@ -151,6 +161,10 @@ class LibvirtHost(GuestShell):
             except CommandError:
                 return False
         wait_until(is_ready, description=f"libvirtd on {self.name}")
+
+    def _make_nsenter_command(self) -> list[str]:
+        return ["nsenter", f"--pid=/proc/{self._process_id}/ns/pid_for_children",
+                f"--mount=/proc/{self._process_id}/ns/mnt"]
 
     def _end_process(self, pid_file: str, signal_name: str) -> None:
         process_id = int((self.root_directory / pid_file).read_text())

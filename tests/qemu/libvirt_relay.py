@@ -29,14 +29,15 @@ def forward_until_finish_reply(client: socket.socket, server: socket.socket) -> 
         client.sendall(prefix + server.recv(message_bytes - len(prefix), socket.MSG_WAITALL))
 
 
-def migrate_without_finish_reply(source: LibvirtHost, destination: LibvirtHost) -> None:
+def migrate_without_finish_reply(source: LibvirtHost, destination: LibvirtHost,
+                                 *options: str) -> None:
     server_path = destination.uri.partition("socket=")[2]
     relayed_destination = copy.copy(destination)
     relayed_destination.uri += "-relay"
     with (socket.create_server(server_path + "-relay", family=socket.AF_UNIX) as listener,
           ThreadPoolExecutor() as executor):
         listener.settimeout(TIMEOUT_S)
-        migration = executor.submit(source.migrate_to, relayed_destination, "--live")
+        migration = executor.submit(source.migrate_to, relayed_destination, "--live", *options)
         with listener.accept()[0] as client, socket.socket(socket.AF_UNIX) as server:
             server.connect(server_path)
             forward_until_finish_reply(client, server)

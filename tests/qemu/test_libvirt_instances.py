@@ -20,8 +20,18 @@ pytestmark = [test_libvirt.pytestmark,
               pytest.mark.parametrize("frontend, error_policy", [("nbd", "report")])]
 
 
-def test_fenced_domain_does_not_migrate(site):
+def add_restore_override(xml):
+    element = ("<remora:attachments xmlns:remora='urn:remora:attachments' "
+               "skip_restore_check='yes'/>")
+    return re.sub("(?s)</uuid>(.*</metadata>|.*<metadata/>)?",
+                  f"</uuid><metadata>{element}</metadata>", xml)
+
+
+@pytest.mark.parametrize("has_metadata", [True, False])
+def test_fenced_domain_does_not_migrate(site, has_metadata):
     """L37"""
+    if not has_metadata:
+        site.source.run_domain_command("metadata", "urn:remora:attachments", "--live", "--remove")
     for volume in site.volumes:
         volume.run("detach", "--force")
     with run_libvirt_host(site.deployment, "host2") as replacement:
@@ -173,18 +183,39 @@ def test_saved_domain_is_restored_until_another_instance_has_written(site):
         host.run_virsh("restore", "/run/state")
     xml = re.sub("(?s)<metadata>.*</metadata>", "",
                  host.run_virsh("save-image-dumpxml", "/run/state"))
-    host.run_virsh("restore", "/run/state", "--xml", "/dev/stdin", stdin=xml)
+    with pytest.raises(CommandError, match="skip_restore_check"):
+        host.run_virsh("restore", "/run/state", "--xml", "/dev/stdin", stdin=xml)
+    host.run_virsh("restore", "/run/state", "--xml", "/dev/stdin", stdin=add_restore_override(xml))
 
 
-def test_metadata_of_an_earlier_instance_causes_no_refusal(site):
-    """L37"""
+def test_fenced_domain_without_metadata_is_not_restored_over_newer_data(site):
+    site.source.run_domain_command("destroy")
+    with site.source.block_background_process():
+        site.source.run_domain_command("start")
+        site.volumes[0].run("detach", "--force")
+        site.source.run_domain_command("managedsave")
+    connect_nbd(site.volumes[0].attach("host2")).pwrite(b"newer".ljust(4096), 0)
+    site.volumes[0].run("detach")
+    with pytest.raises(CommandError, match="older than"):
+        site.source.run_domain_command("start")
+
+
+def start_with_restore_override(host):
+    with pytest.raises(CommandError, match="managedsave-edit"):
+        host.run_domain_command("start")
+    xml = add_restore_override(host.run_domain_command("managedsave-dumpxml"))
+    host.run_virsh("managedsave-define", DOMAIN_NAME, "/dev/stdin", stdin=xml)
+    host.run_domain_command("start")
+
+
+def test_instance_without_its_own_metadata_migrates_but_needs_the_restore_override(site):
     with site.destination.block_background_process():
         site.source.migrate_to(site.destination, *LIVE_OPTIONS)
         for text in ("migrated", "restored"):
             site.destination.wait_for_agent()
             write_block(site.destination, "vdb", text)
             site.destination.run_domain_command("managedsave")
-            site.destination.run_domain_command("start")
+            start_with_restore_override(site.destination)
         site.destination.migrate_to(site.source, *LIVE_OPTIONS)
     assert site.get_hosts() == {("host0", None)}
 
@@ -196,11 +227,6 @@ def test_saved_domain_is_restored_with_its_exported_volumes(site, tmp_path):
     host.run_domain_command("managedsave")
     volume.run("export", f"{tmp_path}/vdb.qcow2")
     volume.run("restore", f"{tmp_path}/vdb.qcow2 --host host2 --overwrite")
-    with pytest.raises(CommandError, match="managedsave-edit"):
-        host.run_domain_command("start")
-    xml = re.sub("(?s)<remora:attachments.*</remora:attachments>", "",
-                 host.run_domain_command("managedsave-dumpxml"))
-    host.run_virsh("managedsave-define", DOMAIN_NAME, "/dev/stdin", stdin=xml)
-    host.run_domain_command("start")
+    start_with_restore_override(host)
     host.wait_for_agent()
     assert host.run_command("cat /tmp/block").strip() == read_block(host, "vdb") == "saved"

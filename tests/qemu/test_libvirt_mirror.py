@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -115,6 +116,22 @@ def test_write_of_a_mirror_is_dropped_after_a_switchover(site, reloads):
         migration.result()
     site.wait_for_release(site.destination)
     wait_until(site.get_hosts, lambda hosts: hosts == {("host0", None)}, "the aborts")
+    assert read_block(site.source, "vdb") == "newer"
+
+
+def test_write_of_a_mirror_remains_delayed_after_the_watcher_is_killed(site):
+    with ThreadPoolExecutor() as executor, site.destination.block_background_process():
+        migration = executor.submit(migrate_storage, site)
+        wait_for_mirrors(site, migration)
+        site.destination.kill_hook_processes()
+        wait_until(lambda: "run remora-activate" in site.deployment.read_log("host1"))
+        write_block(site.source, "vdb", "newer")
+        assert site.get_hosts() == {("host0", "host1")}
+        with pytest.raises(subprocess.CalledProcessError):  # The domain owns no volume.
+            site.destination.record_domain()
+    with pytest.raises(CommandError):
+        migration.result()
+    wait_for_watcher_exit(site)
     assert read_block(site.source, "vdb") == "newer"
 
 

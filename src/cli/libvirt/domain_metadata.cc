@@ -1,6 +1,5 @@
 #include "cli/libvirt/domain_metadata.h"
 
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include "cli/libvirt/guest_exit.h"
@@ -8,32 +7,39 @@
 namespace remora::cli {
 namespace {
 
-constexpr Duration kPollInterval = 250ms;
-
 // An abort returns a volume to its previous writer, whose later writes must change this value.
 // So must the creation of another volume with the same name.
 uint64_t get_last_write_id(const proto::VolumeAttachments& attachments) {
   return attachments.last_writer_id() ^ attachments.last_write_sequence() ^ attachments.volume_id();
 }
 
-}  // namespace
-
-// Polls, because a command that waited for the migration would occupy one of libvirtd's threads.
-absl::StatusOr<bool> wait_for_domain_start(
-    const VirshProxy& virsh, const LibvirtDomain& domain, const Process& qemu,
-    const std::function<absl::StatusOr<bool>()>& owns_volumes) {
-  absl::StatusOr<bool> is_owner;
-  do {
-    const std::string state = virsh.get_domain_state(domain.uuid).value_or("");
-    const bool is_migrating = absl::StrContains(state, "(migrating)");
-    if (is_migrating && !is_owner.ok()) is_owner = owns_volumes();
-    const bool is_starting =
-        (is_migrating && !is_owner.value_or(false)) || absl::StrContains(state, "(starting up)");
-    if (!state.empty() && !is_starting && !qemu.wait_for_exit(0s))
-      return state.starts_with("running");
-  } while (!qemu.wait_for_exit(kPollInterval));
-  return absl::AbortedError("the domain's QEMU has exited");
+// Without metadata, a fenced sender differs from the owner only in that the owner is not migrating.
+absl::Status check_owner_is_migrating(const LibvirtDomain& domain, const std::string& volume,
+                                      const proto::VolumeAttachments::Entry& owner) {
+  // Such a client is not a QEMU of libvirt, so it has neither metadata nor a monitor.
+  const bool has_other_client =
+      owner.domain().is_claimed() && !owner.domain().is_running() && owner.connection_count() > 0;
+  if (owner.domain().is_migrating_out() || has_other_client) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("volume {} is attached to host {}, and the metadata of domain {} names no "
+                  "attachment. If that "
+                  "instance runs on that host, run remora-activate there; otherwise it was fenced, "
+                  "so destroy it",
+                  volume, owner.host(), domain.name));
 }
+
+absl::Status make_restore_error(const std::string& cause) {
+  return absl::FailedPreconditionError(fmt::format(
+      "{}; discard the state, as with `virsh start --force-boot`, which loses the guest's memory. "
+      "If all volumes have their content of the instant of the save, use `virsh save-image-edit` "
+      "or "
+      "`virsh managedsave-edit` to make <remora:attachments xmlns:remora='{}' "
+      "skip_restore_check='yes'/> the hook's element in <metadata>; with any other content, the "
+      "guest then corrupts its file systems",
+      cause, kMetadataNamespace));
+}
+
+}  // namespace
 
 absl::StatusOr<AttachmentIds> read_previous_writer_ids(
     const std::filesystem::path& cluster_directory, const AttachmentIds& attachment_ids) {
@@ -58,8 +64,9 @@ absl::StatusOr<AttachmentIds> read_previous_writer_ids(
 absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,
                                    const proto::VolumeAttachments& attachments) {
   const auto& owner = attachments.owner();
-  if (!domain.attachment_ids.contains(volume) || owner.attachment_id() == 0)
-    return absl::OkStatus();
+  if (owner.attachment_id() == 0) return absl::OkStatus();
+  if (!domain.attachment_ids.contains(volume))
+    return check_owner_is_migrating(domain, volume, owner);
   const uint64_t id = domain.attachment_ids.at(volume);
   // Right after a migration, the metadata still names the source.
   if (id == owner.attachment_id() ||
@@ -92,7 +99,9 @@ AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_di
 
 absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,
                                           const proto::VolumeAttachments& attachments) {
-  const uint64_t id = domain.attachment_ids.at(volume);
+  // With a migration id, the metadata is still that of the migration's source.
+  const bool has_id = domain.attachment_ids.contains(volume) && domain.migration_id.empty();
+  const uint64_t id = has_id ? domain.attachment_ids.at(volume) : 0;
   if (attachments.has_owner()) {
     if (attachments.owner().attachment_id() == id) return absl::OkStatus();
     return absl::FailedPreconditionError(fmt::format(
@@ -108,14 +117,17 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
                     volume, domain.name));
   }
   const uint64_t writer_id = attachments.last_writer_id();
-  if (writer_id == id || get_last_write_id(attachments) == domain.previous_writer_ids.at(volume)) {
-    return absl::OkStatus();
+  if (has_id && writer_id == id) return absl::OkStatus();
+  if (!domain.previous_writer_ids.contains(volume)) {
+    return make_restore_error(fmt::format(
+        "the saved state of domain {} may be older than volume {}: its metadata names no writer",
+        domain.name, volume));
   }
-  return absl::FailedPreconditionError(fmt::format(
+  if (get_last_write_id(attachments) == domain.previous_writer_ids.at(volume))
+    return absl::OkStatus();
+  return make_restore_error(fmt::format(
       "the saved state of domain {} is older than volume {}: last_writer_id={:#x} differs from "
-      "attachment_id={:#x}; discard the state, as with `virsh start --force-boot`, or, if the "
-      "volumes were restored to the instant of the save, delete remora:attachments with `virsh "
-      "save-image-edit` or `virsh managedsave-edit`",
+      "attachment_id={:#x}",
       domain.name, volume, writer_id, id));
 }
 

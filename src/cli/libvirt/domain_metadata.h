@@ -2,27 +2,17 @@
 // its live XML, which libvirt sends to the destination of a migration, and stores in a saved state.
 #pragma once
 
-#include <functional>
-
-#include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
-#include "cli/libvirt/virsh_proxy.h"
-#include "os/process.h"
 #include "proto/attachments.pb.h"
 
 namespace remora::cli {
 
-// Waits for the end of the domain's start or incoming migration. Returns whether its CPUs run.
-// A domain that was restored paused stays in `paused (migrating)`. Unlike the destination of a
-// migration, it already owns its volumes, which `owns_volumes` reports.
-absl::StatusOr<bool> wait_for_domain_start(
-    const VirshProxy& virsh, const LibvirtDomain& domain, const Process& qemu,
-    const std::function<absl::StatusOr<bool>()>& owns_volumes);
 // Fails while a migration to one of `attachment_ids`, or a takeover, has not finished.
 absl::StatusOr<AttachmentIds> read_previous_writer_ids(
     const std::filesystem::path& cluster_directory, const AttachmentIds& attachment_ids);
 
-// Fails if the metadata shows that the instance which sent `domain` does not own the volume.
+// Fails unless the metadata, or else the owner's monitor, shows that the instance which sent
+// `domain` owns the volume. Succeeds for a volume without an owner.
 absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::string& volume,
                                    const proto::VolumeAttachments& attachments);
 // Returns the owner's attachment id of each volume that passes that check, and ignores errors. The
@@ -30,7 +20,7 @@ absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::strin
 AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_directory,
                                          const LibvirtDomain& domain);
 // Fails if another attachment may have written to the volume since `domain`, which is from a saved
-// state, owned it. The metadata must have the volume's previous writer.
+// state, owned it.
 absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,
                                           const proto::VolumeAttachments& attachments);
 

@@ -5,6 +5,8 @@
 
 #include <string>
 
+#include "io/switchover_listener.h"
+
 namespace remora::cli {
 
 // Of an incoming migration. libvirt saves the end of the first two phases before it starts the
@@ -16,11 +18,21 @@ enum class IncomingPhase : char {
   kNone = 'n',            // The domain has arrived, or did not migrate here.
 };
 
-// `status_xml` is the content of NAME.xml in the directory of the domain's pid file.
-absl::StatusOr<IncomingPhase> parse_incoming_phase(const std::string& status_xml);
+struct DomainStatus {
+  IncomingPhase incoming_phase;
+  OutgoingPhase outgoing_phase;
+};
 
-// Appends the error to the log of the domain's QEMU. `virsh migrate` prints the end of that log if
+std::string get_status_path(const std::string& pid_directory, const std::string& domain_name);
+// `status_xml` is the content of that file.
+absl::StatusOr<DomainStatus> parse_domain_status(const std::string& status_xml);
+
+// Why the hook kills the QEMU of a migration's destination.
+enum class KillReason : char { kMirrorOntoItself = 'm', kSourceKeptVolume = 's' };
+
+// Appends the reason to the log of the domain's QEMU. `virsh migrate` prints the end of that log if
 // QEMU exits.
-absl::Status log_refused_mirror(const std::string& domain_name, const std::string& volume);
+absl::Status log_kill_reason(const std::string& domain_name, const std::string& volume,
+                             KillReason reason);
 
 }  // namespace remora::cli

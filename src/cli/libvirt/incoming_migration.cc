@@ -30,6 +30,9 @@ absl::StatusOr<LibvirtLinks::IncomingMark> classify_incoming_domain(
   const auto check_source = [&](PlacementClient& client,
                                 const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+    // Until an internal attachment's takeover ends, the record does not show that a volume is new.
+    if (!attachments.has_owner() && attachments.has_running_takeover())
+      return absl::UnavailableError(fmt::format("volume {} has an unfinished takeover", volume));
     if (!attachments.is_never_attached() || domain.attachment_ids.contains(volume))
       has_used_volume = true;
     // `started` may still refuse a domain whose mark has expired. Its release would then detach
@@ -49,6 +52,12 @@ absl::StatusOr<LibvirtLinks::IncomingMark> classify_incoming_domain(
     }
     if (!is_migration_expected || !attachments.has_owner()) return absl::OkStatus();
     has_source = true;
+    if (attachments.owner().domain().has_failed_monitor()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the monitor of domain {} on host {} does not answer; run remora-activate there, and "
+          "migrate again",
+          domain.name, attachments.owner().host()));
+    }
     REMORA_RETURN_IF_ERROR(check_sender_is_owner(domain, volume, attachments));
     return links.set_source_attachment_id(volume, attachments.owner().attachment_id());
   };

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <iostream>
 #include <iterator>
@@ -9,7 +10,9 @@
 
 #include "cli/client/nbd_writer.h"
 #include "cli/libvirt/background_process.h"
+#include "cli/libvirt/domain_follower.h"
 #include "cli/libvirt/domain_metadata.h"
+#include "cli/libvirt/domain_monitor.h"
 #include "cli/libvirt/domain_release.h"
 #include "cli/libvirt/guest_exit.h"
 #include "cli/libvirt/hook_user.h"
@@ -29,6 +32,9 @@ namespace fs = std::filesystem;
 
 using Deadline = std::chrono::steady_clock::time_point;
 using enum LibvirtLinks::IncomingMark;
+
+// How long an incoming migration waits for the takeover with which a repair or drain begins.
+constexpr Duration kTakeoverTimeout = 10s;
 
 absl::StatusOr<std::string> load_host_name(const fs::path& cluster_directory) {
   REMORA_ASSIGN_OR_RETURN(const auto config, load_node_config(cluster_directory / "node.toml"));
@@ -67,6 +73,7 @@ absl::StatusOr<proto::AttachmentInfo> request_attachment(
   request.set_host(host);
   request.mutable_vm()->set_uuid(domain.uuid);
   request.mutable_vm()->set_name(domain.name);
+  request.mutable_vm()->set_is_incoming(std::is_same_v<Request, proto::MigrateVolumeRequest>);
   absl::StatusOr<proto::AttachmentInfo> attachment;
   REMORA_RETURN_IF_ERROR(retry_transient_errors(deadline, [&] {
     attachment = client.call_idempotent(method, request);
@@ -97,21 +104,19 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
 
 absl::Status check_saved_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
                                 const LibvirtLinks& links, Duration start_timeout) {
-  std::set<std::string> volumes;
-  LibvirtLinks::AcceptedWriters writers;
-  for (const std::string& volume : domain.volumes) {
-    if (!domain.previous_writer_ids.contains(volume)) continue;
-    volumes.insert(volume);
-    writers[volume] = {};  // The volume's thread changes only this value.
-  }
+  if (domain.skips_restore_check) return absl::OkStatus();
+  LibvirtLinks::AcceptedWriters writers;  // Each volume's thread changes only its own value.
+  for (const std::string& volume : domain.volumes) writers[volume] = {};
   const auto check_volume = [&](PlacementClient& client,
                                 const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
-    writers.at(volume) = {attachments.last_writer_id(), domain.attachment_ids.at(volume)};
+    writers.at(volume) = {attachments.last_writer_id()};
+    if (domain.attachment_ids.contains(volume))
+      writers.at(volume).insert(domain.attachment_ids.at(volume));
     return check_saved_state_is_current(domain, volume, attachments);
   };
   REMORA_RETURN_IF_ERROR(retry_transient_errors(Deadline::clock::now() + start_timeout, [&] {
-    return run_for_each_volume(cluster_directory, volumes, check_volume);
+    return run_for_each_volume(cluster_directory, domain.volumes, check_volume);
   }));
   return links.mark_restore(writers);
 }
@@ -152,8 +157,14 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   REMORA_RETURN_IF_ERROR(
       retry_transient_errors(start_time + (has_incoming_mark ? 0s : start_timeout),
                              [&] { return earlier_exit.resolve_migrations(domain.volumes); }));
-  REMORA_ASSIGN_OR_RETURN(const auto mark, classify_incoming_domain(cluster_directory, host, domain,
-                                                                    links, has_incoming_mark));
+  LibvirtLinks::IncomingMark mark = kAbsent;
+  const auto classify_domain = [&]() -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(
+        mark, classify_incoming_domain(cluster_directory, host, domain, links, has_incoming_mark));
+    return absl::OkStatus();
+  };
+  REMORA_RETURN_IF_ERROR(
+      retry_transient_errors(Deadline::clock::now() + kTakeoverTimeout, classify_domain));
   links.remove_incoming_mark();
   if (mark != kAbsent) REMORA_RETURN_IF_ERROR(links.mark_incoming(mark));
   // A migration must not reuse the attachment of a failed one, which may have switched over.
@@ -261,73 +272,42 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
   return host.status();
 }
 
-absl::StatusOr<bool> owns_all_volumes(const fs::path& cluster_directory,
-                                      const LibvirtDomain& domain, const LibvirtLinks& links) {
-  std::atomic<bool> is_owner = true;
-  const auto check_owner = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
-    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
-    if (!is_attachment(attachments.owner(), links.get_attachment_id(volume))) is_owner = false;
-    return absl::OkStatus();
-  };
-  REMORA_RETURN_IF_ERROR(run_for_each_volume(cluster_directory, domain.volumes, check_owner));
-  return is_owner.load();
-}
+// One for each background process, so that none waits for a virsh command of another. A proxy's
+// process inherits the sockets of the earlier ones, so the monitor's, which lasts longest, is
+// first.
+struct Proxies {
+  std::optional<VirshProxy> monitor;
+  std::optional<VirshProxy> follower;
+  std::optional<VirshProxy> watcher;
+};
 
-// Repeats `attempt` with exponential backoff. Returns its last error once `qemu` has exited.
-absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt,
-                              Duration max_delay = 10s) {
-  for (Duration delay = 100ms;; delay = std::min(delay * 2, max_delay)) {
-    absl::Status status = attempt();
-    if (status.ok() || qemu.wait_for_exit(delay)) return status;
+absl::StatusOr<Proxies> start_proxies(const std::string& pid_directory) {
+  closefrom(STDERR_FILENO + 1);  // The monitor must not hold a lock or pipe of the hook's caller.
+  Proxies proxies;
+  for (auto* proxy : {&proxies.monitor, &proxies.follower, &proxies.watcher}) {
+    REMORA_ASSIGN_OR_RETURN(*proxy, VirshProxy::start(pid_directory));
   }
+  return proxies;
 }
 
-// NBD does not show that the guest runs, and the source may die or resume instead of releasing.
-// Returns once none of `ids` is a prepared destination. A domain may arrive paused, and run later.
-absl::Status complete_incoming_migration(const fs::path& cluster_directory,
-                                         const LibvirtDomain& domain, const AttachmentIds& ids,
-                                         const Process& qemu, const VirshProxy& virsh,
-                                         bool has_run) {
+// For `started` and `record`.
+absl::Status start_background_processes(const fs::path& cluster_directory,
+                                        const LibvirtHookArguments& arguments,
+                                        const LibvirtDomain& domain, const LibvirtLinks& links,
+                                        const DomainProcess& qemu, Proxies& proxies) {
   REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
-  const auto complete_volume = [&](PlacementClient& client,
-                                   const std::string& volume) -> absl::Status {
-    if (has_run && complete_migration(client, volume, host, ids.at(volume)).ok())
-      return absl::OkStatus();
-    const auto attachments = list_attachments(client, volume);
-    if (attachments.ok() && attachments->destination().attachment_id() == ids.at(volume))
-      return absl::UnavailableError(fmt::format("volume {} has not switched over", volume));
-    return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
-  };
-  const auto complete_volumes = [&] {
-    has_run = has_run || virsh.get_domain_state(domain.uuid).value_or("").starts_with("running");
-    return run_for_each_volume(cluster_directory, domain.volumes, complete_volume);
-  };
-  return retry_until_exit(qemu, complete_volumes, /*max_delay=*/1s);
-}
-
-// Runs in the background, since libvirt has no hook at the end of a start or incoming migration.
-absl::Status follow_domain_start(const fs::path& cluster_directory, const LibvirtDomain& domain,
-                                 const LibvirtLinks& links, const Process& qemu, bool is_incoming,
-                                 const VirshProxy& virsh) {
-  const auto owns_volumes = [&] { return owns_all_volumes(cluster_directory, domain, links); };
-  REMORA_ASSIGN_OR_RETURN(const bool is_running,
-                          wait_for_domain_start(virsh, domain, qemu, owns_volumes));
-  AttachmentIds ids;
-  for (const std::string& volume : domain.volumes) ids[volume] = links.get_attachment_id(volume);
-  const auto write_metadata = [&](const AttachmentIds& writer_ids) {
-    if (qemu.wait_for_exit(0s)) return absl::AbortedError("the domain's QEMU has exited");
-    return virsh.set_metadata(domain.uuid, format_metadata(ids, writer_ids));
-  };
-  REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, [&] { return write_metadata({}); }));
-  if (is_incoming && domain.vhost_user_sockets.size() < domain.volumes.size()) {
-    REMORA_RETURN_IF_ERROR(
-        complete_incoming_migration(cluster_directory, domain, ids, qemu, virsh, is_running));
-  }
-  return retry_until_exit(qemu, [&]() -> absl::Status {
-    REMORA_ASSIGN_OR_RETURN(const auto writer_ids,
-                            read_previous_writer_ids(cluster_directory, ids));
-    return write_metadata(writer_ids);
-  });
+  REMORA_RETURN_IF_ERROR(
+      arguments.operation == "started"
+          ? check_started_domain(domain, links, qemu, *proxies.watcher)
+          : restart_storage_watcher(domain, links, qemu.process, *proxies.watcher));
+  proxies.watcher.reset();
+  REMORA_RETURN_IF_ERROR(start_background_process([&] {
+    follow_domain_start({cluster_directory, host, domain, links, qemu.process, *proxies.follower})
+        .IgnoreError();
+  }));
+  proxies.follower.reset();
+  return start_domain_monitor(domain, links, get_status_path(arguments.pid_directory, domain.name),
+                              qemu.process, *proxies.monitor);
 }
 
 // For every operation but `started`.
@@ -351,40 +331,29 @@ absl::Status dispatch_operation(const fs::path& cluster_directory,
 // Returns the XML that libvirt must use instead of its own, or an empty string.
 absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
                                           const LibvirtHookArguments& arguments) {
-  std::optional<VirshProxy> virsh;
+  Proxies proxies;
   if (arguments.operation == "started" || arguments.operation == "record") {
-    REMORA_ASSIGN_OR_RETURN(virsh, VirshProxy::start(arguments.pid_directory));
-  }
-  // Separate, because a guest's write must not wait for a virsh command of follow_domain_start().
-  std::optional<VirshProxy> watcher_virsh;
-  if (arguments.operation == "started") {
-    REMORA_ASSIGN_OR_RETURN(watcher_virsh, VirshProxy::start(arguments.pid_directory));
+    REMORA_ASSIGN_OR_RETURN(proxies, start_proxies(arguments.pid_directory));
   }
   REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
   const std::string pid_path = get_pid_path(arguments.pid_directory, domain.name);
   const LibvirtLinks links(arguments.link_directory, domain.uuid, pid_path);
-  absl::StatusOr<DomainProcess> qemu;
-  if (virsh && !domain.volumes.empty()) qemu = find_domain_process(domain, pid_path, *virsh);
-  if (virsh && qemu.ok()) {
-    const bool is_incoming = arguments.operation == "started" && qemu->is_incoming;
-    REMORA_RETURN_IF_ERROR(start_background_process([&, &proxy = *virsh] {
-      watcher_virsh.reset();
-      follow_domain_start(cluster_directory, domain, links, qemu->process, is_incoming, proxy)
-          .IgnoreError();
-    }));
+  if (proxies.monitor && !domain.volumes.empty()) {
+    const auto qemu = find_domain_process(domain, pid_path, *proxies.monitor);
+    if (qemu.ok()) {
+      REMORA_RETURN_IF_ERROR(
+          start_background_processes(cluster_directory, arguments, domain, links, *qemu, proxies));
+    }
+    if (arguments.operation == "started") {
+      REMORA_RETURN_IF_ERROR(qemu.status());
+      return "";
+    }
   }
   // Without that directory, there is no claim to release.
   std::error_code ignored;
   if (domain.volumes.empty() && !fs::exists(arguments.link_directory, ignored)) return "";
-  virsh.reset();
-
-  if (watcher_virsh && !domain.volumes.empty()) {
-    REMORA_RETURN_IF_ERROR(qemu.status());
-    REMORA_RETURN_IF_ERROR(check_started_domain(domain, links, *qemu, *watcher_virsh));
-    return "";
-  }
   REMORA_RETURN_IF_ERROR(dispatch_operation(cluster_directory, arguments, domain, links));
   // The new instance may be saved or migrated before its background process has set the metadata.
   if (arguments.operation == "restore") return remove_metadata(xml);

@@ -7,6 +7,8 @@
 #include "base/status_macros.h"
 #include "cli/client/nbd_writer.h"
 #include "cli/libvirt/libvirt_xml.h"
+#include "frontend/common/domain_monitor_paths.h"
+#include "frontend/common/guest_start.h"
 #include "os/files.h"
 #include "os/socket_access.h"
 
@@ -26,7 +28,14 @@ void create_searchable_directory(const fs::path& path) {
 }
 
 void remove_link(const fs::path& path) {
-  if (fs::is_symlink(path)) remove_socket_reservation(fs::read_symlink(path));
+  if (fs::is_symlink(path)) {
+    const fs::path socket = fs::read_symlink(path);
+    remove_socket_reservation(socket);
+    std::error_code ignored;
+    fs::remove(socket.string() + kGuestStartFifoSuffix, ignored);
+    fs::remove(get_status_link_path(socket), ignored);
+    fs::remove(get_monitor_socket_path(socket), ignored);
+  }
   fs::remove(path);
 }
 
@@ -75,10 +84,14 @@ absl::Status LibvirtLinks::link_sockets(const std::string& volume,
                       pid_path_);
 }
 
-uint64_t LibvirtLinks::get_attachment_id(const std::string& volume) const {
-  if (read_file(directory_ / volume / kClaimFileName).value_or("") != domain_uuid_) return 0;
+fs::path LibvirtLinks::get_nbd_socket_path(const std::string& volume) const {
+  if (read_file(directory_ / volume / kClaimFileName).value_or("") != domain_uuid_) return {};
   std::error_code ignored;
-  return parse_attachment_id(fs::read_symlink(directory_ / volume / kNbdLinkName, ignored));
+  return fs::read_symlink(directory_ / volume / kNbdLinkName, ignored);
+}
+
+uint64_t LibvirtLinks::get_attachment_id(const std::string& volume) const {
+  return parse_attachment_id(get_nbd_socket_path(volume));
 }
 
 absl::Status LibvirtLinks::set_source_attachment_id(const std::string& volume, uint64_t id) const {

@@ -43,7 +43,8 @@ class LibvirtLinks {
   // Also reserves the sockets for the domain's QEMU.
   absl::Status link_sockets(const std::string& volume,
                             const proto::AttachmentInfo& attachment) const;
-  // Returns zero unless this domain has claimed the volume and has links to its sockets.
+  // These return an empty path and zero unless this domain has claimed the volume and has links.
+  std::filesystem::path get_nbd_socket_path(const std::string& volume) const;
   uint64_t get_attachment_id(const std::string& volume) const;
   // For a claimed volume. The id is zero unless it was set.
   absl::Status set_source_attachment_id(const std::string& volume, uint64_t id) const;
@@ -51,7 +52,7 @@ class LibvirtLinks {
   // Reserves the sockets, and changes no link. Fails with kAborted if the links name other ones.
   absl::Status reserve_linked_sockets(const std::string& volume,
                                       const proto::AttachmentInfo& attachment) const;
-  // Also removes their reservations.
+  // Also removes their reservations, and the background processes' files.
   void remove_links(const std::string& volume) const;
   // Removes this domain's claim, with its links and reservations.
   void remove_claim(const std::string& volume) const;

@@ -96,6 +96,8 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
     if (const pugi::xml_attribute writer_id = entry.node().attribute("previous_writer_id"))
       domain.previous_writer_ids[volume] = writer_id.as_ullong();
   }
+  domain.skips_restore_check =
+      !document.select_nodes(make_metadata_query("[@skip_restore_check='yes']").c_str()).empty();
   return domain;
 }
 

@@ -29,7 +29,8 @@ struct LibvirtDomain {
   // Also from the metadata: each volume's last writer when that attachment became its owner, XOR
   // the sequence of its last write, XOR the volume's id.
   AttachmentIds previous_writer_ids;
-  std::string migration_id;  // From the `migrate` hook that last changed the metadata.
+  std::string migration_id;          // From the `migrate` hook that last changed the metadata.
+  bool skips_restore_check = false;  // An operator has set this attribute of the metadata.
 };
 
 bool is_uuid(const std::string& text);

@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "cli/libvirt/background_process.h"
 #include "cli/libvirt/start_watcher.h"
+#include "frontend/common/guest_start.h"
 
 namespace remora::cli {
 namespace {
@@ -37,7 +38,8 @@ void wait_for_arrival(const LibvirtDomain& domain, const Process& qemu, const Vi
   bool may_be_mirror = false;
   while (true) {
     const std::optional<std::string> volume = wait_for_write(fifos);  // Must precede the phase.
-    const IncomingPhase phase = virsh.get_incoming_phase(domain.name).value_or(kCopyingMemory);
+    const auto status = virsh.get_domain_status(domain.name);
+    const IncomingPhase phase = status.ok() ? status->incoming_phase : kCopyingMemory;
     if (phase == kNone || qemu.wait_for_exit(0s)) return;
     if (!volume) continue;
     may_be_mirror |= phase != kFinishing;
@@ -52,20 +54,14 @@ void wait_for_arrival(const LibvirtDomain& domain, const Process& qemu, const Vi
     // failed migration's domain within kQueryDelay.
     if (!may_be_mirror) return;
     if (phase == kCopyingStorage) {
-      virsh.log_refused_mirror(domain.name, *volume).IgnoreError();
+      virsh.log_kill_reason(domain.name, *volume, KillReason::kMirrorOntoItself).IgnoreError();
       qemu.kill().IgnoreError();
     }
   }
 }
 
-}  // namespace
-
-absl::Status watch_storage_migration(const LibvirtDomain& domain, const Process& qemu,
-                                     const VirshProxy& virsh) {
-  if (domain.nbd_sockets.empty() ||
-      virsh.get_incoming_phase(domain.name).value_or(kNone) != kCopyingStorage) {
-    return absl::OkStatus();
-  }
+absl::Status start_watcher(const LibvirtDomain& domain, const Process& qemu,
+                           const VirshProxy& virsh) {
   Fifos fifos;
   for (const auto& [volume, link] : domain.nbd_sockets) {
     REMORA_ASSIGN_OR_RETURN(fifos[volume], create_start_fifo(link));
@@ -74,6 +70,25 @@ absl::Status watch_storage_migration(const LibvirtDomain& domain, const Process&
     wait_for_arrival(domain, qemu, virsh, fifos);
     for (const auto& [volume, fifo] : fifos) unlink(fifo.path.c_str());
   });
+}
+
+}  // namespace
+
+absl::Status watch_storage_migration(const LibvirtDomain& domain, const Process& qemu,
+                                     const VirshProxy& virsh) {
+  if (domain.nbd_sockets.empty()) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(const DomainStatus status, virsh.get_domain_status(domain.name));
+  if (status.incoming_phase != kCopyingStorage) return absl::OkStatus();
+  return start_watcher(domain, qemu, virsh);
+}
+
+absl::Status restart_storage_watcher(const LibvirtDomain& domain, const LibvirtLinks& links,
+                                     const Process& qemu, const VirshProxy& virsh) {
+  for (const auto& [volume, link] : domain.nbd_sockets) {
+    if (std::filesystem::exists(links.get_nbd_socket_path(volume).string() + kGuestStartFifoSuffix))
+      return start_watcher(domain, qemu, virsh);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace remora::cli

@@ -3,6 +3,7 @@
 // No hook learns which disks are mirrored, but a write before the CPUs start is not the guest's.
 #pragma once
 
+#include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
 #include "cli/libvirt/virsh_proxy.h"
 #include "os/process.h"
@@ -15,5 +16,8 @@ namespace remora::cli {
 // The caller must have only one thread, and must not use `virsh` afterwards.
 absl::Status watch_storage_migration(const LibvirtDomain& domain, const Process& qemu,
                                      const VirshProxy& virsh);
+// Starts another such process if the writes are still delayed, as after the first one was killed.
+absl::Status restart_storage_watcher(const LibvirtDomain& domain, const LibvirtLinks& links,
+                                     const Process& qemu, const VirshProxy& virsh);
 
 }  // namespace remora::cli

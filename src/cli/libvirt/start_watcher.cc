@@ -35,22 +35,24 @@ bool wait_for_refusal(const Process& qemu, std::vector<StartFifo>& fifos) {
 
 }  // namespace
 
-// Only the socket's owner, which is the daemon, may write to it. A stopped daemon has removed the
-// socket, so the directory's owner then applies.
+// A stopped daemon has removed the socket, so the directory's owner then applies.
+absl::Status copy_socket_owner(const fs::path& socket, const fs::path& path) {
+  struct stat attributes{};
+  const bool has_owner = stat(socket.c_str(), &attributes) == 0 ||
+                         stat(socket.parent_path().c_str(), &attributes) == 0;
+  if (has_owner && lchown(path.c_str(), attributes.st_uid, -1) == 0) return absl::OkStatus();
+  return make_errno_status("cannot set the owner of {}", path.string());
+}
+
 absl::StatusOr<StartFifo> create_start_fifo(const fs::path& link) {
   const fs::path socket = link.parent_path() / fs::read_symlink(link);
   StartFifo fifo{.socket_path = socket, .path = socket.string() + kGuestStartFifoSuffix};
-  fs::remove(fifo.path);
-  struct stat socket_status{};
-  const bool has_owner = stat(socket.c_str(), &socket_status) == 0 ||
-                         stat(socket.parent_path().c_str(), &socket_status) == 0;
-  if (!has_owner || mkfifo(fifo.path.c_str(), 0600) != 0) {
+  if (mkfifo(fifo.path.c_str(), 0600) == 0) {
+    REMORA_RETURN_IF_ERROR(copy_socket_owner(socket, fifo.path));
+  } else if (errno != EEXIST) {
     return make_errno_status("cannot create {}", fifo.path.string());
   }
   REMORA_ASSIGN_OR_RETURN(fifo.file, open_file(fifo.path, O_RDWR | O_NONBLOCK | O_NOFOLLOW));
-  if (fchown(fifo.file.get(), socket_status.st_uid, -1) != 0) {
-    return make_errno_status("cannot set the owner of {}", fifo.path.string());
-  }
   return fifo;
 }
 

@@ -17,7 +17,10 @@ struct StartFifo {
   bool is_accepted = false;
 };
 
-// Creates and opens the FIFO of the socket to which `link` points: see kGuestStartFifoSuffix.
+// Gives the file at `path` to the owner of `socket`, which is the daemon.
+absl::Status copy_socket_owner(const std::filesystem::path& socket,
+                               const std::filesystem::path& path);
+// Opens or creates the FIFO of the socket to which `link` points: see kGuestStartFifoSuffix.
 absl::StatusOr<StartFifo> create_start_fifo(const std::filesystem::path& link);
 
 // Starts a background process that kills `qemu` if the daemon refuses the guest on one of

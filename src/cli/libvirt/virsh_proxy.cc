@@ -35,19 +35,21 @@ void send_reply(const FileDescriptor& socket, const absl::StatusOr<std::string>&
   send_message(socket, output.ok() ? "+" + *output : "-");
 }
 
-// `request` is DOMAIN_NAME for its phase, or DOMAIN_NAME/VOLUME for the log.
+// `request` is DOMAIN_NAME for its two phases, or DOMAIN_NAME/VOLUME/KILL_REASON for the log.
 absl::StatusOr<std::string> serve_file_request(const std::string& request,
                                                const std::string& pid_directory) {
   if (request.find('\0') != request.npos) return absl::InvalidArgumentError("request has a NUL");
   const std::vector<std::string> names = absl::StrSplit(request, '/');
-  if (names.size() > 1) {
-    REMORA_RETURN_IF_ERROR(log_refused_mirror(names[0], names[1]));
+  if (names.size() == 3 && names[2].size() == 1) {
+    REMORA_RETURN_IF_ERROR(
+        log_kill_reason(names[0], names[1], static_cast<KillReason>(names[2][0])));
     return "";
   }
   REMORA_ASSIGN_OR_RETURN(const std::string status_xml,
-                          read_file(fmt::format("{}/{}.xml", pid_directory, request)));
-  REMORA_ASSIGN_OR_RETURN(const IncomingPhase phase, parse_incoming_phase(status_xml));
-  return std::string(1, static_cast<char>(phase));
+                          read_file(get_status_path(pid_directory, names[0])));
+  REMORA_ASSIGN_OR_RETURN(const DomainStatus status, parse_domain_status(status_xml));
+  return std::string{static_cast<char>(status.incoming_phase),
+                     static_cast<char>(status.outgoing_phase)};
 }
 
 // `request` is UUID/EXPECTED_PID. Returns is_incoming as one digit, followed by the pid.
@@ -112,14 +114,18 @@ absl::Status VirshProxy::set_metadata(const std::string& uuid, const std::string
   return send_request(uuid + element).status();
 }
 
-absl::StatusOr<IncomingPhase> VirshProxy::get_incoming_phase(const std::string& domain_name) const {
-  REMORA_ASSIGN_OR_RETURN(const std::string reply, send_request("/" + domain_name));
-  return static_cast<IncomingPhase>(reply[0]);
+absl::StatusOr<DomainStatus> VirshProxy::get_domain_status(const std::string& domain_name) const {
+  const auto reply = send_request("/" + domain_name);
+  if (!reply.ok())
+    return absl::UnavailableError("cannot read libvirt's status file of domain " + domain_name);
+  return DomainStatus{static_cast<IncomingPhase>(reply->at(0)),
+                      static_cast<OutgoingPhase>(reply->at(1))};
 }
 
-absl::Status VirshProxy::log_refused_mirror(const std::string& domain_name,
-                                            const std::string& volume) const {
-  return send_request(fmt::format("/{}/{}", domain_name, volume)).status();
+absl::Status VirshProxy::log_kill_reason(const std::string& domain_name, const std::string& volume,
+                                         KillReason reason) const {
+  return send_request(fmt::format("/{}/{}/{}", domain_name, volume, static_cast<char>(reason)))
+      .status();
 }
 
 absl::StatusOr<QemuCommandLine> VirshProxy::read_qemu_command_line(const std::string& uuid,

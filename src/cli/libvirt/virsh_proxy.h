@@ -24,8 +24,9 @@ class VirshProxy {
   absl::StatusOr<std::string> get_domain_state(const std::string& uuid) const;
   // Sets the element of kMetadataNamespace in the live XML.
   absl::Status set_metadata(const std::string& uuid, const std::string& element) const;
-  absl::StatusOr<IncomingPhase> get_incoming_phase(const std::string& domain_name) const;
-  absl::Status log_refused_mirror(const std::string& domain_name, const std::string& volume) const;
+  absl::StatusOr<DomainStatus> get_domain_status(const std::string& domain_name) const;
+  absl::Status log_kill_reason(const std::string& domain_name, const std::string& volume,
+                               KillReason reason) const;
   absl::StatusOr<QemuCommandLine> read_qemu_command_line(const std::string& uuid,
                                                          pid_t expected_pid) const;
 

@@ -6,7 +6,7 @@ namespace remora {
 enum class GuestStart : char { kAccepted = 'a', kRefused = 'r' };
 
 // If a FIFO has the vhost-user socket's path with this suffix, the daemon writes each answer to it.
-// While a FIFO with the NBD socket's path and this suffix has a reader, the daemon delays the first
+// While a FIFO with the NBD socket's path and this suffix exists, the daemon delays the first
 // mutation of a domain that migrates here, and writes a byte to the FIFO at each retry.
 inline constexpr const char* kGuestStartFifoSuffix = ".start";
 

@@ -10,18 +10,6 @@
 #include "os/socket_access.h"
 
 namespace remora {
-namespace {
-
-// Returns false if the FIFO is absent or has no reader. The daemon ignores SIGPIPE.
-bool notify_fifo_reader(const std::string& path) {
-  if (access(path.c_str(), F_OK) != 0) return false;
-  const FileDescriptor fifo(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
-  if (!fifo.is_open()) return errno != ENXIO;
-  std::ignore = write(fifo.get(), "w", 1);
-  return true;
-}
-
-}  // namespace
 
 std::string get_socket_prefix(const std::string& socket_directory, AttachmentId id) {
   return fmt::format("{}/{:016x}", socket_directory, id);
@@ -47,7 +35,8 @@ SocketExport::SocketExport(Reactor& reactor, std::string volume_name, Attachment
       context_{
           std::move(volume_name), device, [this] { schedule_update(); },
           [this](GuestStart start) { report_guest_start(vhost_listener_->get_address(), start); }},
-      incoming_volume_(incoming_volumes, reactor, id, context_),
+      incoming_volume_(incoming_volumes, reactor, id, context_,
+                       [this] { return is_socket_reserved(nbd_listener_->get_address()); }),
       nbd_server_(context_),
       vhost_server_(reactor, context_, this) {
   context_.has_unhandled_close = [this] { return has_unhandled_close(/*min_socket_count=*/2); };
@@ -67,6 +56,7 @@ absl::Status SocketExport::listen(const std::string& path_prefix) {
   REMORA_ASSIGN_OR_RETURN(nbd_listener_, create_listener(path_prefix + kNbdSuffix, accept_nbd));
   REMORA_ASSIGN_OR_RETURN(vhost_listener_,
                           create_listener(path_prefix + kVhostUserSuffix, accept_vhost));
+  monitor_client_ = std::make_unique<DomainMonitorClient>(nbd_listener_->get_address());
   return absl::OkStatus();
 }
 
@@ -87,7 +77,7 @@ absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
 
 void SocketExport::handle_preparation(const std::string& domain_uuid) {
   context_.is_awaiting_switchover = true;
-  if (!domain_uuid.empty()) incoming_volume_.set_domain_uuid(domain_uuid);
+  if (!domain_uuid.empty()) incoming_volume_.handle_preparation(domain_uuid);
 }
 
 void SocketExport::handle_preparation_end() {
@@ -205,12 +195,29 @@ void SocketExport::schedule_update() {
   }));
 }
 
-// The FIFO's reader also exits after the client's exit, and the mutation must then be dropped.
+// A FIFO without a reader is no approval: its watcher was killed. The daemon ignores SIGPIPE.
+bool SocketExport::notify_mirror_watcher() {
+  const std::string path = nbd_listener_->get_address() + kGuestStartFifoSuffix;
+  const FileDescriptor fifo(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  if (fifo.is_open()) {
+    std::ignore = write(fifo.get(), "w", 1);
+  } else if (access(path.c_str(), F_OK) != 0) {
+    return false;
+  } else if (!std::exchange(has_logged_missing_watcher_, true)) {
+    spdlog::warn(
+        "volume {}: the first write waits, because the watcher of its storage migration has "
+        "exited; run remora-activate on this host, which loses nothing",
+        context_.name);
+  }
+  return true;
+}
+
+// The FIFO is also removed after the client's exit, and the mutation must then be dropped.
 // That exit may precede the first call.
 bool SocketExport::must_delay_first_mutation() {
-  is_mutation_delayed_ = notify_fifo_reader(nbd_listener_->get_address() + kGuestStartFifoSuffix) ||
-                         ((is_mutation_delayed_ || context_.is_awaiting_switchover) &&
-                          has_unhandled_close(/*min_socket_count=*/1));
+  is_mutation_delayed_ =
+      notify_mirror_watcher() || ((is_mutation_delayed_ || context_.is_awaiting_switchover) &&
+                                  has_unhandled_close(/*min_socket_count=*/1));
   return is_mutation_delayed_;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "frontend/exporter/connection_store.h"
+#include "frontend/exporter/domain_monitor_client.h"
 #include "frontend/exporter/incoming_volume.h"
 #include "frontend/exporter/suspended_exports.h"
 #include "frontend/nbd/server.h"
@@ -55,6 +56,14 @@ class SocketExport final : public Export,
   void handle_resize() override { vhost_server_.announce_size(); }
   void handle_preparation(const std::string& domain_uuid) override;
   void handle_preparation_end() override;
+  void set_attachment(IncomingAttachment& attachment) override {
+    incoming_volume_.set_attachment(attachment);
+  }
+  void handle_earlier_switchover(const std::string& domain_uuid) override {
+    incoming_volume_.handle_earlier_switchover(domain_uuid);
+  }
+  bool admit_writes() override { return incoming_volume_.admit_writes(); }
+  OutgoingPhase poll_outgoing_phase() override { return monitor_client_->poll_phase(); }
   void set_name(const std::string& volume_name) override { context_.name = volume_name; }
   void set_serial(const std::string& serial) override { context_.serial = serial; }
   void restrict_to_domain() override;
@@ -73,6 +82,8 @@ class SocketExport final : public Export,
   void close_excluded_connections();
   void schedule_update();
   void update_connection_count();
+  // Returns false if the NBD socket has no FIFO.
+  bool notify_mirror_watcher();
   bool must_delay_first_mutation();
   bool has_unhandled_close(size_t min_socket_count);
 
@@ -85,6 +96,7 @@ class SocketExport final : public Export,
   Callback<SuspendedAttachment()> read_attachment_;
   ExportContext context_;
   IncomingVolume incoming_volume_;
+  std::unique_ptr<DomainMonitorClient> monitor_client_;
   StreamQuotas nbd_quotas_;
   nbd::Server nbd_server_;
   vhost::Server vhost_server_;
@@ -94,6 +106,7 @@ class SocketExport final : public Export,
   SocketAccess access_;
   Timer reservation_timer_{reactor_};
   bool is_mutation_delayed_ = false;
+  bool has_logged_missing_watcher_ = false;
   bool is_update_scheduled_ = false;
   Lifetime lifetime_;
 };

@@ -118,8 +118,6 @@ class DelayedFirstWriteTest : public SocketExporterTest {
  protected:
   void SetUp() override {
     dynamic_cast<SwitchoverListener&>(*volume).handle_preparation("uuid");
-    const std::string path =
-        directory.get_path(std::string("sockets/0000000000000001.sock") + kGuestStartFifoSuffix);
     ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
     fifo = open_file(path, O_RDWR | O_NONBLOCK).value();
     device.is_paused = true;
@@ -133,11 +131,17 @@ class DelayedFirstWriteTest : public SocketExporterTest {
     ASSERT_EQ(device.get_pending_count(), 0);
   }
 
+  const std::string path =
+      directory.get_path(std::string("sockets/0000000000000001.sock") + kGuestStartFifoSuffix);
   FileDescriptor fifo;
 };
 
-TEST_F(DelayedFirstWriteTest, ExecutesOnceTheFifoHasNoReader) {
+TEST_F(DelayedFirstWriteTest, ExecutesOnlyOnceTheFifoIsRemoved) {
   fifo = {};
+  const Instant end_time = reactor->get_time() + 50ms;
+  ASSERT_TRUE(run_until(*reactor, [&] { return reactor->get_time() >= end_time; }));
+  EXPECT_EQ(device.get_pending_count(), 0);
+  ASSERT_EQ(unlink(path.c_str()), 0);
   wait_for_pending_count(1);
   device.resume();
   receive_nbd_reply();
@@ -145,7 +149,7 @@ TEST_F(DelayedFirstWriteTest, ExecutesOnceTheFifoHasNoReader) {
 
 TEST_F(DelayedFirstWriteTest, IsDroppedIfItsClientHasDisconnected) {
   nbd_socket = {};
-  fifo = {};
+  ASSERT_EQ(unlink(path.c_str()), 0);
   ASSERT_TRUE(run_until(*reactor, [&] { return volume->get_connection_count() == 0; }));
   EXPECT_EQ(device.get_pending_count(), 0);
   connect_nbd();

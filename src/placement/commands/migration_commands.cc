@@ -115,6 +115,8 @@ void MigrationCommands::migrate_with_record(OwnershipCommand command,
     if (absl::Status status = check_switchover(request, record); !status.ok()) return done(status);
   } else if (request.has_vm()) {
     *record.mutable_attachment()->mutable_vm() = request.vm();
+  } else if (record.attachment().has_vm()) {
+    record.mutable_attachment()->mutable_vm()->clear_is_incoming();  // The destination inherits it.
   }
   auto call = [this, action = *action, record, host = request.host(), deadline = limits.deadline,
                done = std::move(done)](const absl::Status& status) mutable {

@@ -95,7 +95,10 @@ proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
   status.set_epoch(record.epoch());
   *status.mutable_limits() = record.limits();
   status.set_serial(metadata::get_serial(record));
-  if (record.attachment().has_vm()) *status.mutable_vm() = record.attachment().vm();
+  if (record.attachment().has_vm()) {
+    *status.mutable_vm() = record.attachment().vm();
+    status.mutable_vm()->clear_is_incoming();
+  }
   status.set_is_importing(record.is_importing());
   if (has_guest(record)) {
     status.set_owner(record.attachment().host());

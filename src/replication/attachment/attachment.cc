@@ -111,6 +111,23 @@ void Attachment::handle_write_progress() {
   queue_.handle_write_progress(owner_->get_stream().get_commit_point());
 }
 
+void Attachment::retry_waiting_writes() {
+  if (owner_ && owner_->is_serving()) handle_write_progress();
+}
+
+bool Attachment::has_written_since_migration() const {
+  if (!owner_ || !owner_->is_serving()) return false;
+  const proto::VolumeRecord& record = owner_->get_effective_record();
+  return record.has_predecessor() && owner_->get_stream().get_last_sequence() >
+                                         Sequence(record.predecessor().release_sequence());
+}
+
+bool Attachment::is_migration_aborted() const {
+  const proto::Successor& handover = machine_.get_last_handover();
+  return is_ended() && (!machine_.has_served() ||
+                        (handover.is_abort() && handover.source().id() == get_identity().id()));
+}
+
 void Attachment::handle_epoch_end(const absl::Status& status, const proto::Successor& successor) {
   if (!status.ok()) return dispatch_event(EpochFailed{status});
   dispatch_event(EpochReleased{successor, owner_->get_record()});

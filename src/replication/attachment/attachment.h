@@ -43,6 +43,15 @@ class Attachment final : public BlockDevice, private Owner::Listener {
     queue_.unblock_reads(offset_bytes, size_bytes);
   }
 
+  // See WritePath.
+  void rewrite_block(BlockIndex block, BlockDevice::Completion done) {
+    queue_.rewrite_block(block, std::move(done));
+  }
+  void set_write_gate(Callback<bool()> gate) { queue_.set_write_gate(std::move(gate)); }
+  void fail_waiting_writes() { queue_.fail_waiting_writes(); }
+  // Consults the gate again.
+  void retry_waiting_writes();
+
   // These two start a new or ended attachment. A nonzero `store_id` receives a local replica.
   void start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind,
                       Instant deadline = Instant::max());
@@ -89,6 +98,10 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   bool is_ended() const { return machine_.is_ended(); }
   // True if the attachment has ended and no peer or record can refer to it any more.
   bool is_obsolete() const { return is_ended() && !machine_.is_recorded(); }
+  // True if it serves, and has sequenced a write since a migration made it the owner.
+  bool has_written_since_migration() const;
+  // True if it has ended without having served, or by an abort of the migration to it.
+  bool is_migration_aborted() const;
   // Null unless an epoch is being claimed or is open.
   Owner* get_owner() { return owner_.get(); }
   // False until it can first serve a write, or a read.

@@ -430,6 +430,8 @@ void AttachmentMachine::send_release(bool is_retry) {
   const Prepared& preparation = std::get<Switching>(state_).preparation;
   proto::ReleaseRequest request = make_release_request();
   request.set_preparation_revision(preparation.response.record_revision());
+  // A domain also reports a start for the write to another volume. See DomainWriteGate instead.
+  request.set_has_started_guest(guest_.has_started() && !incoming_.successor.attachment().has_vm());
   // The owner has the deadline of an abort from its preparation.
   const bool is_abort = incoming_.successor.is_abort();
   if (!is_abort && guest_.is_handover_requested()) {

@@ -13,6 +13,11 @@ void GuestQueue::write(const TrackedWrite& write, BlockDevice::Completion done) 
   schedule_failures();
 }
 
+void GuestQueue::rewrite_block(BlockIndex block, BlockDevice::Completion done) {
+  writes_.rewrite_block(block, std::move(done));
+  schedule_failures();
+}
+
 void GuestQueue::get_extents(uint64_t offset_bytes, uint64_t size_bytes,
                              BlockDevice::ExtentsCompletion done) {
   reads_.get_extents(offset_bytes, size_bytes, std::move(done));

@@ -28,6 +28,9 @@ class GuestQueue {
 
   void handle_write_progress(Sequence commit_point) { writes_.handle_progress(commit_point); }
   // See WritePath.
+  void rewrite_block(BlockIndex block, BlockDevice::Completion done);
+  void set_write_gate(Callback<bool()> gate) { writes_.set_gate(std::move(gate)); }
+  void fail_waiting_writes() { writes_.fail_waiting_writes(); }
   void abandon_write(const AbandonedWrite& write) { writes_.abandon_write(write); }
   bool has_only_abandoned_writes() const { return writes_.has_only_abandoned_writes(); }
   void fail_writes() { writes_.fail_requests(); }

@@ -52,6 +52,12 @@ void WritePath::write(const TrackedWrite& write, BlockDevice::Completion done) {
   append_waiting_parts();
 }
 
+void WritePath::rewrite_block(BlockIndex block, BlockDevice::Completion done) {
+  enqueue_part({.offset_bytes = block.value() * kBlockBytes,
+                .request = requests_.start_request(std::move(done))});
+  append_waiting_parts();
+}
+
 void WritePath::abandon_write(const AbandonedWrite& write) {
   if (owner_ == nullptr && !write.is_repeated) ++abandoned_write_count_;
   if (write.may_await_reply) return;
@@ -122,15 +128,26 @@ void WritePath::handle_progress(Sequence commit_point) {
 
 void WritePath::fail_requests() {
   requeue_parts();
-  for (RingBuffer<Part>* queue : get_queues()) {
-    // A completion may submit another write, which must wait for the next call.
-    for (size_t count = queue->size(); count > 0; --count) {
-      requests_.finish_part(queue->pop_front().request, IoError::kNotOwner);
-    }
-  }
+  for (RingBuffer<Part>* queue : get_queues()) fail_parts(*queue);
+  fail_parts(waiting_rewrites_);
+}
+
+void WritePath::fail_waiting_writes() {
+  if (owner_ == nullptr) return;
+  for (RingBuffer<Part>* queue : get_queues()) fail_parts(*queue);
+}
+
+// A completion may submit another write, which must wait for the next call.
+void WritePath::fail_parts(RingBuffer<Part>& queue) {
+  for (size_t count = queue.size(); count > 0 && !queue.empty(); --count)
+    requests_.finish_part(queue.pop_front().request, IoError::kNotOwner);
 }
 
 void WritePath::enqueue_part(Part part) {
+  if (part.size_bytes == 0) {
+    waiting_rewrites_.push_back(std::move(part));
+    return;
+  }
   RingBuffer<Part>& zero_queue = part.is_partial() ? waiting_partial_zeros_ : waiting_zeros_;
   (part.is_zero() ? zero_queue : waiting_data_).push_back(std::move(part));
 }
@@ -155,14 +172,18 @@ bool WritePath::can_append(const Part& part) {
 
 void WritePath::append_waiting_parts() {
   if (owner_ == nullptr) return;
-  for (RingBuffer<Part>* queue : get_queues()) {
-    while (!queue->empty() && can_append(queue->front())) {
-      Part part = queue->pop_front();
-      if (part.is_partial()) {
-        start_merge(std::move(part));
-      } else {
-        append_record(part, part.size_bytes / kBlockBytes, part.data);
-      }
+  append_parts(waiting_rewrites_);
+  if (!has_waiting_writes() || (gate_ && !gate_())) return;
+  for (RingBuffer<Part>* queue : get_queues()) append_parts(*queue);
+}
+
+void WritePath::append_parts(RingBuffer<Part>& queue) {
+  while (!queue.empty() && can_append(queue.front())) {
+    Part part = queue.pop_front();
+    if (part.is_partial()) {
+      start_merge(std::move(part));
+    } else {
+      append_record(part, part.size_bytes / kBlockBytes, part.data);
     }
   }
 }

@@ -17,6 +17,12 @@ class WritePath {
  public:
   // `write.progress` may be null.
   void write(const TrackedWrite& write, BlockDevice::Completion done);
+  // Writes the block's own content, without consulting the gate.
+  void rewrite_block(BlockIndex block, BlockDevice::Completion done);
+  // Writes wait while `gate` returns false. It runs only while there is an owner, and may be empty.
+  void set_gate(Callback<bool()> gate) { gate_ = std::move(gate); }
+  // Fails the writes that have no sequence yet with kNotOwner. Does nothing without an owner.
+  void fail_waiting_writes();
   // See BlockDevice.
   void abandon_write(const AbandonedWrite& write);
   // True if every write has been abandoned while there was no owner.
@@ -73,19 +79,23 @@ class WritePath {
   bool overlaps_started_write(const Part& part);
   bool can_append(const Part& part);
   void append_waiting_parts();
+  void append_parts(RingBuffer<Part>& queue);
   void start_merge(Part part);
   void append_merged_block(Part part, Bytes content);
   void append_record(Part part, uint32_t block_count, const Buffer& data);
   void requeue_parts();
+  void fail_parts(RingBuffer<Part>& queue);
   void fail_abandoned_parts();
 
   Owner* owner_ = nullptr;
+  Callback<bool()> gate_;
   GuestRequests requests_;
   size_t abandoned_write_count_ = 0;  // Since a write could last complete.
   // Discards have their own queues, since they may proceed while the members are full.
   RingBuffer<Part> waiting_zeros_;
   RingBuffer<Part> waiting_partial_zeros_;
   RingBuffer<Part> waiting_data_;
+  RingBuffer<Part> waiting_rewrites_;  // Parts of zero bytes.
   std::list<Merge> merges_;
   RingBuffer<SequencedPart> sequenced_;
   Lifetime owner_lifetime_;

@@ -1,0 +1,99 @@
+#include "cli/libvirt/domain_follower.h"
+
+#include <fmt/core.h>
+
+#include <mutex>
+
+#include "cli/libvirt/domain_metadata.h"
+#include "cli/libvirt/guest_exit.h"
+#include "cli/libvirt/parallel_volumes.h"
+
+namespace remora::cli {
+namespace {
+
+// Repeats `attempt` with exponential backoff. Returns its last error once `qemu` has exited.
+absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt,
+                              Duration max_delay = 10s) {
+  for (Duration delay = 25ms;; delay = std::min(delay * 2, max_delay)) {
+    absl::Status status = attempt();
+    if (status.ok() || qemu.wait_for_exit(delay)) return status;
+  }
+}
+
+// Polls, because a command that waited for the migration would occupy one of libvirtd's threads.
+void wait_for_memory_copy(const StartedDomain& started) {
+  constexpr Duration kPollInterval = 25ms;
+  do {
+    const auto status = started.virsh.get_domain_status(started.domain.name);
+    if (!status.ok() || (status->incoming_phase != IncomingPhase::kCopyingMemory &&
+                         status->incoming_phase != IncomingPhase::kCopyingStorage)) {
+      return;
+    }
+  } while (!started.qemu.wait_for_exit(kPollInterval));
+}
+
+// NBD does not show that the guest runs, and the source may die or resume instead of releasing.
+// Fails while one of `ids` is a prepared destination. A domain may arrive paused, and run later.
+absl::Status complete_incoming_migration(const StartedDomain& started, const AttachmentIds& ids,
+                                         bool must_switch_over) {
+  std::once_flag kill_flag;
+  const auto complete_volume = [&](PlacementClient& client,
+                                   const std::string& volume) -> absl::Status {
+    if (must_switch_over && complete_migration(client, volume, started.host, ids.at(volume)).ok())
+      return absl::OkStatus();
+    const auto attachments = list_attachments(client, volume);
+    if (!attachments.ok())
+      return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
+    if (is_attachment(attachments->destination(), ids.at(volume)))
+      return absl::UnavailableError(fmt::format("volume {} has not switched over", volume));
+    // This instance can never write. Its release returns the other volumes to the source.
+    if (is_attachment(attachments->owner(), started.links.get_source_attachment_id(volume)) &&
+        attachments->owner().domain().is_running()) {
+      std::call_once(kill_flag, [&] {
+        started.virsh.log_kill_reason(started.domain.name, volume, KillReason::kSourceKeptVolume)
+            .IgnoreError();
+        started.qemu.kill().IgnoreError();
+      });
+    }
+    return absl::OkStatus();
+  };
+  return run_for_each_volume(started.cluster_directory, started.domain.volumes, complete_volume);
+}
+
+}  // namespace
+
+// `virsh metadata` waits for libvirt's job, so it usually precedes the user's next command.
+absl::Status follow_domain_start(const StartedDomain& started) {
+  const LibvirtDomain& domain = started.domain;
+  const Process& qemu = started.qemu;
+  wait_for_memory_copy(started);
+  AttachmentIds ids;
+  bool has_source = false;
+  for (const std::string& volume : domain.volumes) {
+    ids[volume] = started.links.get_attachment_id(volume);
+    has_source |= started.links.get_source_attachment_id(volume) != 0;
+  }
+  const auto write_metadata = [&](const AttachmentIds& writer_ids) {
+    if (qemu.wait_for_exit(0s)) return absl::AbortedError("the domain's QEMU has exited");
+    return started.virsh.set_metadata(domain.uuid, format_metadata(ids, writer_ids));
+  };
+  if (has_source) {
+    REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, [&] { return write_metadata({}); }));
+    bool has_nbd_guest_run = false;
+    const auto complete_volumes = [&] {
+      if (!has_nbd_guest_run && !domain.nbd_sockets.empty())
+        has_nbd_guest_run =
+            started.virsh.get_domain_state(domain.uuid).value_or("").starts_with("running");
+      return complete_incoming_migration(started, ids, has_nbd_guest_run);
+    };
+    REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, complete_volumes, /*max_delay=*/1s));
+  }
+  return retry_until_exit(qemu, [&]() -> absl::Status {
+    const auto writer_ids = read_previous_writer_ids(started.cluster_directory, ids);
+    if (writer_ids.ok() || !has_source)
+      REMORA_RETURN_IF_ERROR(write_metadata(writer_ids.value_or(AttachmentIds())));
+    return writer_ids.status();
+  });
+}
+
+}  // namespace remora::cli

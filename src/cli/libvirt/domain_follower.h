@@ -1,0 +1,25 @@
+// libvirt has no hook at the end of a start or of an incoming migration, so a background process
+// finishes them.
+#pragma once
+
+#include "cli/libvirt/libvirt_links.h"
+#include "cli/libvirt/libvirt_xml.h"
+#include "cli/libvirt/virsh_proxy.h"
+#include "os/process.h"
+
+namespace remora::cli {
+
+struct StartedDomain {
+  std::filesystem::path cluster_directory;
+  std::string host;
+  const LibvirtDomain& domain;
+  const LibvirtLinks& links;
+  const Process& qemu;
+  const VirshProxy& virsh;
+};
+
+// Sets the domain's metadata. After a migration, it also completes the switchovers once the guest
+// runs, and kills QEMU if the source has kept a volume. Returns when that is done, or QEMU exits.
+absl::Status follow_domain_start(const StartedDomain& started);
+
+}  // namespace remora::cli

@@ -1,0 +1,18 @@
+// libvirt runs no hook on the source of a migration, and only root can read its status file. So a
+// background process, the domain's monitor, tells the daemon that file's OutgoingPhase on request.
+#pragma once
+
+#include "cli/libvirt/libvirt_links.h"
+#include "cli/libvirt/libvirt_xml.h"
+#include "cli/libvirt/virsh_proxy.h"
+#include "os/process.h"
+
+namespace remora::cli {
+
+// The monitor exits with `qemu`. Does nothing if the domain has one, or has no status file.
+// The caller must have only one thread, and no other VirshProxy, which the monitor would inherit.
+absl::Status start_domain_monitor(const LibvirtDomain& domain, const LibvirtLinks& links,
+                                  const std::filesystem::path& status_path, const Process& qemu,
+                                  const VirshProxy& virsh);
+
+}  // namespace remora::cli

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "io/switchover_listener.h"
+#include "os/file_descriptor.h"
+
+namespace remora {
+
+// Learns the content of libvirt's status file, which only root can read, from the domain's monitor.
+// libvirt replaces that file by a rename. So an answer is current for as long as the file that was
+// opened before the query still has a link.
+class DomainMonitorClient {
+ public:
+  explicit DomainMonitorClient(std::filesystem::path export_socket)
+      : export_socket_(std::move(export_socket)) {}
+
+  // See SwitchoverListener. Costs one fstat() while the status file is unchanged.
+  OutgoingPhase poll_phase();
+
+ private:
+  bool is_status_file_current() const;
+  OutgoingPhase start_query();
+  OutgoingPhase receive_answer();
+
+  const std::filesystem::path export_socket_;
+  FileDescriptor status_file_;           // Opened with O_PATH.
+  FileDescriptor connection_;            // Open while a query is pending.
+  std::optional<OutgoingPhase> answer_;  // For `status_file_`.
+  bool is_monitored_ = false;            // Stays true after the hook has removed the link.
+};
+
+}  // namespace remora

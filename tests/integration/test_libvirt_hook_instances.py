@@ -1,0 +1,178 @@
+"""Both instances of a domain run after its migration. The tests write libvirt's status file."""
+
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from tests.integration import test_libvirt_hook
+from tests.integration.test_libvirt_hook import BLOCK, DOMAIN_UUID, Domain, get_hosts
+from tests.support.cluster import MIB, CommandError
+from tests.support.hook_processes import kill_hook_processes, wait_for_hook_exit
+from tests.support.waiting import wait_until
+
+deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
+
+QEMU_MOCK = """
+import fcntl, sys
+pid_file = open(sys.argv[1], "w")
+fcntl.lockf(pid_file, fcntl.LOCK_EX)
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+class MonitoredDomain(Domain):
+    def __init__(self, deployment):
+        super().__init__(deployment, "host0")
+        self.pid_directory = deployment.directory
+
+    def run_hook(self, operation, *options):
+        super().run_hook(operation, "--pid-directory", self.pid_directory, *options)
+
+    def save_status(self, state, reason, phase=None):
+        job = f"<job async='migration out' phase='{phase}'/>" if phase else ""
+        path = self.pid_directory / "web.xml.new"
+        path.write_text(f"<domstatus state='{state}' reason='{reason}'>{job}</domstatus>")
+        path.rename(path.with_suffix(""))
+
+
+@pytest.fixture
+def source(deployment, volumes, monkeypatch):
+    (deployment.directory / "virsh").symlink_to("/bin/true")  # For the background process.
+    monkeypatch.setenv("PATH", str(deployment.directory), prepend=":")
+    domain = MonitoredDomain(deployment).start()
+    domain.save_status("running", "booted")
+    command = [sys.executable, "-c", QEMU_MOCK, deployment.directory / "web.pid",
+               "-uuid", str(DOMAIN_UUID)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as qemu:
+        qemu.stdout.readline()
+        domain.run_hook("started")
+        yield domain
+    wait_for_hook_exit(domain.pid_directory)
+
+
+def start_migration(deployment, source):
+    source.save_status("running", "booted", "begin3")
+    destination = Domain(deployment, "host1").receive_migration()
+    source.save_status("running", "booted", "perform3")
+    source.write_all()
+    return destination
+
+
+def resume_both_instances(deployment, source):
+    destination = start_migration(deployment, source)
+    source.save_status("paused", "migration", "perform3")
+    source.write_all()  # QEMU drains its queue.
+    source.save_status("paused", "migration", "confirm3_cancelled")
+    return destination
+
+
+def assert_writes_fail(domain):
+    for handle in domain.handles.values():
+        with pytest.raises(nbd.Error, match="not permitted"):
+            handle.pwrite(bytes(len(BLOCK)), 0)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("fault", [None, "reload", "kill"])
+def test_write_of_a_resumed_source_excludes_the_destination(deployment, volumes, source, fault):
+    deployment.add_host("host3")
+    destination = resume_both_instances(deployment, source)
+    assert get_hosts(volumes) == {("host0", "host1")}
+    if fault == "reload":
+        deployment.reload_host("host0")
+    source.handles["log"].pwrite(BLOCK, 0)
+    if fault == "kill":
+        deployment.kill("host0")
+    assert_writes_fail(destination)
+    if fault != "kill":
+        destination.stop()
+        assert get_hosts(volumes) == {("host0", None)}
+        source.write_all()
+
+
+@pytest.mark.sanitized
+def test_write_of_the_destination_makes_every_volume_refuse_an_abort(deployment, volumes, source):
+    destination = resume_both_instances(deployment, source)
+    destination.handles["log"].pwrite(BLOCK, 0)
+    for volume in volumes:
+        with pytest.raises(CommandError, match="already written"):
+            volume.run("abort-migration")
+    assert_writes_fail(source)
+    assert destination.handles["data"].pread(2 * len(BLOCK), 0) == BLOCK + bytes(len(BLOCK))
+
+
+def test_destination_writes_no_volume_after_the_abort_of_one(deployment, volumes, source):
+    destination = start_migration(deployment, source)
+    for volume in volumes:
+        volume.run("migrate", "--to host1 --force")
+    volumes[1].run("abort-migration")
+    assert_writes_fail(destination)
+
+
+def test_only_one_of_two_simultaneous_first_writes_succeeds(deployment, source):
+    destination = resume_both_instances(deployment, source)
+    with ThreadPoolExecutor() as executor:
+        writes = [executor.submit(handle.pwrite, BLOCK, 0)
+                  for handle in (source.handles["data"], destination.handles["log"])]
+    assert [write.exception() for write in writes].count(None) == 1
+
+
+def test_source_that_has_never_paused_needs_no_etcd_after_a_failed_migration(deployment, source):
+    start_migration(deployment, source)
+    deployment.kill("etcd0")
+    source.save_status("running", "booted")
+    source.write_all()
+
+
+def test_only_the_hooks_preparation_ends_with_a_migration(deployment, volumes, source):
+    source.save_status("running", "unpaused")
+    for volume in volumes:
+        volume.prepare_migration("host1")
+    source.write_all()
+    assert get_hosts(volumes) == {("host0", "host1")}
+    resume_both_instances(deployment, source)
+    source.write_all()
+    assert get_hosts(volumes) == {("host0", None)}
+
+
+def test_sender_without_metadata_is_refused_unless_the_owner_migrates(deployment, volumes, source):
+    with pytest.raises(CommandError, match="names no attachment"):
+        Domain(deployment, "host1").receive_migration()
+    assert get_hosts(volumes) == {("host0", None)}
+
+
+def test_killed_monitor_refuses_a_migration_and_delays_the_writes_of_one(deployment, source):
+    kill_hook_processes(source.pid_directory)
+    with pytest.raises(CommandError, match="does not answer; run remora-activate"):
+        start_migration(deployment, source)
+    source.run_hook("record")
+    destination = resume_both_instances(deployment, source)
+    kill_hook_processes(source.pid_directory)
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(source.write_all)
+        wait_until(lambda: "run remora-activate" in deployment.read_log("host0"))
+        assert not write.done()
+        source.run_hook("record")
+        write.result()
+    assert_writes_fail(destination)
+
+
+def test_limit_does_not_delay_requests_during_the_pause(deployment, volumes, source):
+    start_migration(deployment, source)
+    volumes[0].run("limit", "--bandwidth 1MiB")
+    handle = source.handles["data"]
+    for _ in range(64):  # 256 s at the limit.
+        handle.aio_pread(nbd.Buffer(4 * MIB), 0)
+
+    def count_pending_requests():
+        while handle.aio_in_flight() > 0 and handle.poll(50):
+            pass
+        return handle.aio_in_flight()
+
+    assert count_pending_requests() > 0
+    source.save_status("paused", "migration", "perform3")
+    wait_until(lambda: count_pending_requests() == 0, description="the replies")
