@@ -14,3 +14,5 @@ has seen no disconnection. That daemon would have to wait for the keeper's conne
 them only with `reconnect-delay`, which libvirt 9.0 cannot set.
 
 **Tests.** Two expected failures in `tests/qemu/test_known_issues.py`.
+
+**Later.** Running vhost-user guests are kept too, and the NBD case is a stated limit: see [the shared connection state](../vhost-user-connection-state.md).

@@ -30,3 +30,5 @@ from the kept size, opens the attachment and ends it. The same applies to the co
 QEMU keeps trying to reconnect. A kept guest also waits if the deletion preceded a recovery without some stores ([G45](G45-guest-of-a-deleted-volume.md)).
 
 **Test.** `test_kept_former_owner.py`.
+
+**Later.** Running guests are kept too, without `ID.kept`: see [the shared connection state](../vhost-user-connection-state.md).

@@ -33,3 +33,5 @@ is disconnected too.
 
 **Tests.** `tests/qemu/test_connection_keeper.py`, and those marked L13 in `server_test.cc`. The tests of the refusal now
 kill the keeper with the daemon. Both remaining cases are expected failures in `tests/qemu/test_known_issues.py`.
+
+**Later.** The 2 ms window is closed, and systemd covers a killed keeper: see [the shared connection state](../vhost-user-connection-state.md).

@@ -19,3 +19,5 @@ with vhost-user from its first unfinished part. NBD does not distinguish a resen
 
 **Tests.** `test_nbd_unfinished_writes.py`, `test_partly_committed_writes.py`.
 `test_write_that_is_resent_after_a_crash_keeps_a_later_zeroing` and `test_upgrade_keeps_a_zeroing_inside_a_write_that_waits_for_space` are expected failures.
+
+**Later.** A crash no longer causes this with vhost-user, and an NBD resend is a stated limit: see [the shared connection state](../vhost-user-connection-state.md).
