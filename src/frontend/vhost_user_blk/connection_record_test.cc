@@ -84,9 +84,9 @@ class CrashScenario {
     ASSERT_TRUE(std::ranges::equal(migrated_memory, memory_));
 
     // A reset follows the stop, and nothing may write to the freed rings.
-    std::ranges::fill(memory_, std::byte{0});
+    std::ranges::fill(memory_, std::byte{1});
     expect_no_unrequested_reply();
-    ASSERT_EQ(std::ranges::count(memory_, std::byte{0}), kMemoryBytes);
+    ASSERT_EQ(std::ranges::count(memory_, std::byte{1}), kMemoryBytes);
     std::ranges::copy(migrated_memory, memory_.begin());
     expect_reads_to_complete_on_destination();
   }
