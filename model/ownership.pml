@@ -1,4 +1,4 @@
-/* Changes of a volume's owner: attach, handover, abort, detach and takeover.
+/* Changes of a volume's owner: attach, handover, abort, detach, fence and takeover.
  *
  * The members are one abstract quorum. A record that was sent commits unless a higher epoch is
  * promised; a seal sees every committed record and may see any other. A compare-and-swap is one
@@ -27,6 +27,9 @@
 #define DIRECT_EPOCH_IS_SKIPPED 18   /* A claim's epoch is above the one after the opened one. */
 #define DIRECT_SUCCESSOR_IS_STORED 19 /* The members know a direct successor before it serves. */
 #define DIRECT_SOURCE_RECLAIMS 20
+#define FENCE_FOLLOWS_RELEASE 21     /* A fence's claim is a deputy's, and is not forced. */
+#define FENCE_CLEARS_PREDECESSOR 22
+#define FENCE_WAITS_FOR_LEASES 23
 
 #ifndef DISABLED_RULE
 #define DISABLED_RULE 0
@@ -65,6 +68,7 @@ typedef VolumeRecord {
   unsigned attachment : 3 = 1;
   unsigned predecessor : 3;
   unsigned source : 3; /* The attachment that prepared the successor. */
+  unsigned fenced : 3; /* The attachment that the running takeover must remove. */
   bit is_forced;
   bit is_written; /* The recorded end is past the predecessor's release. */
   Successor successor
@@ -82,7 +86,7 @@ typedef Tail {
 /* What a host loses in a crash. */
 typedef Host {
   mtype phase = IDLE;
-  unsigned attachment : 3;
+  unsigned attachment : 3; /* NONE in a deputy. */
   unsigned epoch : 4;
   unsigned source_epoch : 4; /* Set from a handover until the record shows it. */
   bit holds_lease;
@@ -118,6 +122,9 @@ byte ended_attachments;      /* May never serve again. */
   (hosts[index].holds_lease && hosts[index].epoch < self.epoch)
 #define IS_OLDER_LEASE_HELD \
   (HOLDS_OLDER_LEASE(0) || HOLDS_OLDER_LEASE(1) || HOLDS_OLDER_LEASE(HOST_COUNT - 1))
+#define IS_CLAIM_RUNNING \
+  (hosts[0].epoch == record.epoch || hosts[1].epoch == record.epoch || \
+   hosts[HOST_COUNT - 1].epoch == record.epoch)
 #define IS_RELEASED_TO_SELF                              \
   (tails[record.opened_epoch].release == COMMITTED &&    \
    tails[record.opened_epoch].recipient == self.attachment)
@@ -212,7 +219,24 @@ inline record_direct_successor() {
   set_successor(record.successor, opened_tail.recipient, record.opened_epoch + 1, false, true)
 }
 
+inline apply_fence() {
+  if
+  :: owner == record.fenced ->
+     owner = NONE;
+     record.predecessor = NONE;
+     clear_successor(record.successor)
+  :: else ->
+     record.predecessor = (RULE(FENCE_CLEARS_PREDECESSOR) -> NONE : record.predecessor)
+  fi;
+  assert(!has_destination_served || owner != NONE);
+  ended_attachments = ended_attachments | BIT(record.fenced);
+  record.fenced = NONE
+}
+
 inline finish_takeover() {
+  has_destination_served = (opened_epochs >> (record.opened_epoch + 1)) != 0 &&
+      !record.is_forced && record.fenced != opened_tail.recipient;
+  record.is_forced = record.is_forced || (record.fenced != NONE && !RULE(FENCE_FOLLOWS_RELEASE));
   owner = (self.has_sealed_release && !record.is_forced && RULE(RELEASE_DECIDES_OWNER) ->
            tails[record.opened_epoch].recipient : record.attachment);
   if
@@ -240,6 +264,10 @@ inline finish_takeover() {
             (RULE(KEPT_SUCCESSOR_GETS_NEW_EPOCH) -> self.epoch + 1 : self.epoch)
      fi
   fi;
+  if
+  :: record.fenced != NONE -> apply_fence()
+  :: else
+  fi;
   record.attachment = owner;
   record.opened_epoch = self.epoch;
   record.is_forced = false;
@@ -248,9 +276,10 @@ inline finish_takeover() {
   self.has_sealed_write = false;
   self.has_sealed_release = false;
   if
-  :: owner == self.attachment -> open_epoch()
+  :: owner != NONE && owner == self.attachment -> open_epoch()
   :: else -> reset_host(host)
   fi;
+  has_destination_served = false;
   owner = NONE
 }
 
@@ -288,7 +317,7 @@ inline swap_successor(new_attachment, new_is_abort) {
 }
 
 proctype run_host(byte host) {
-  byte other, owner; /* Temporaries, zero between steps. */
+  byte other, owner, has_destination_served; /* Temporaries, zero between steps. */
 end:
   do
   /* Guest I/O. */
@@ -315,19 +344,33 @@ end:
        self.is_waiting_for_leases = false }
   :: d_step { CAN_COMMAND && record.attachment != NONE && host_of[record.attachment] != host ->
        ended_attachments = BIT(attachment_count + 1) - 1;
+       record.fenced = NONE;
        command_count++;
        create_attachment(host);
        claim_epoch(attachment_count, true) }
   :: d_step { self.phase == IDLE && record.attachment != NONE &&
-              host_of[record.attachment] == host ->
+              host_of[record.attachment] == host &&
+              record.attachment != record.fenced ->
        claim_epoch(record.attachment, record.is_forced && RULE(RESTART_KEEPS_FORCE)) }
   :: d_step { self.phase == TRIGGERED &&
               (record.successor.attachment == self.attachment || !RULE(SUCCESSOR_MUST_BE_RECORDED)) &&
               (!record.is_forced || !RULE(SUCCESSOR_YIELDS_TO_FORCE)) &&
               (!record.successor.is_abort || IS_RELEASED_TO_SELF || !RULE(ABORT_NEEDS_RELEASE)) ->
        claim_epoch(self.attachment, false) }
+  /* A fence of the recorded attachment's host. Another deputy replaces one that has crashed. */
+  :: d_step { self.phase == IDLE && record.attachment != NONE && host_of[record.attachment] != host &&
+              (record.fenced == NONE -> CAN_COMMAND :
+               record.fenced == record.attachment && !IS_CLAIM_RUNNING && host <= used_host_count) ->
+       command_count = command_count + (record.fenced == NONE);
+       used_host_count = MAX(used_host_count, host + 1);
+       record.fenced = record.attachment;
+       claim_epoch(record.attachment, record.is_forced);
+       self.attachment = NONE }
   :: atomic { self.phase == CLAIMED && record.epoch == self.epoch -> seal_members() }
-  :: d_step { self.phase == SEALED && record.epoch == self.epoch -> finish_takeover() }
+  :: d_step { self.phase == SEALED && record.epoch == self.epoch &&
+              /* A deputy's lease wait and its detach are part of this step. */
+              (self.attachment != NONE || !IS_OLDER_LEASE_HELD || !RULE(FENCE_WAITS_FOR_LEASES)) ->
+       finish_takeover() }
   :: d_step { self.is_waiting_for_leases && IS_OWNER(host) && !IS_OLDER_LEASE_HELD ->
        self.is_waiting_for_leases = false }
   :: d_step { self.epoch != NONE && record.epoch > self.epoch &&
@@ -429,6 +472,8 @@ end:
        :: hosts[other].phase == RELEASING && tails[hosts[other].epoch].release == COMMITTED &&
           tails[hosts[other].epoch].recipient == self.attachment &&
           tails[hosts[other].epoch].direct_successor == NONE &&
+          /* Only a restart makes a successor forget that it has opened the epoch. */
+          (hosts[other].honoured.has_restarted || !(opened_epochs & BIT(hosts[other].honoured.epoch))) &&
           !(hosts[other].honoured.has_restarted && RULE(SUCCESSOR_IS_BOUND_TO_BOOT)) ->
           self.source_epoch = hosts[other].epoch;
           self.epoch = hosts[other].honoured.epoch;
