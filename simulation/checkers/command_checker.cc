@@ -4,7 +4,10 @@
 #include "metadata/keys.h"
 #include "proto/admin.pb.h"
 #include "proto/volumes.pb.h"
+#include "replication/record/ownership_state.h"
+#include "replication/record/record_changes.h"
 #include "rpc/methods.h"
+#include "rpc/unknown_outcome.h"
 
 namespace remora::sim {
 namespace {
@@ -22,11 +25,8 @@ std::string describe_attach(const std::string& host, bool is_forced) {
   return fmt::format("{}attach to {}", is_forced ? "forced " : "", host);
 }
 std::string describe_preparation(const std::string& host) { return "preparation on " + host; }
+std::string describe_fence(const std::string& host) { return "fence of " + host; }
 std::string describe_limit(uint64_t iops) { return fmt::format("limit of {} IOPS", iops); }
-
-bool has_guest_attachment(const VolumeRecord& record) {
-  return record.has_attachment() && !record.attachment().is_internal();
-}
 
 // Omits the changes that only finish an earlier one, such as the recording of a release.
 std::vector<std::string> list_begun_changes(const VolumeRecord& previous,
@@ -39,17 +39,19 @@ std::vector<std::string> list_begun_changes(const VolumeRecord& previous,
   if (next.has_attachment() && next.opened_epoch() < next.epoch() &&
       owner.id() != previous.attachment().id() && owner.id() != previous_successor_id) {
     if (!owner.is_internal()) {
-      changes.push_back(describe_attach(owner.host(), has_guest_attachment(previous)));
-    } else if (has_guest_attachment(previous)) {
+      changes.push_back(describe_attach(owner.host(), has_guest(previous)));
+    } else if (has_guest(previous)) {
       changes.emplace_back(kForcedDetach);
     }
   }
   const proto::Successor& successor = next.successor();
-  // Only a direct successor has a source. A takeover records it after its release.
-  if (next.has_successor() && !successor.has_source() &&
+  if (next.has_successor() && !successor.is_automatic() &&
       successor.attachment().id() != previous_successor_id) {
     changes.push_back(successor.is_abort() ? kAbort
                                            : describe_preparation(successor.attachment().host()));
+  }
+  for (const std::string& host : next.fence().hosts()) {
+    if (!is_host_being_fenced(previous, host)) changes.push_back(describe_fence(host));
   }
   if (next.limits().iops() != previous.limits().iops())
     changes.push_back(describe_limit(next.limits().iops()));
@@ -77,12 +79,18 @@ CommandChecker::TrackedCommand CommandChecker::classify_command(
         request.name(),
         {describe_attach(host, /*is_forced=*/false), describe_attach(host, request.is_forced())},
         [host](const VolumeRecord& record) {
-          return has_guest_attachment(record) && record.attachment().host() == host;
+          return has_guest(record) && record.attachment().host() == host;
         }};
   }
   if (method_name == rpc::kDetachVolume.name) {
     const auto& request = dynamic_cast<const proto::DetachVolumeRequest&>(message);
-    TrackedCommand command{request.name(), {}, std::not_fn(has_guest_attachment)};
+    if (const std::string& host = request.host(); !host.empty()) {
+      return {request.name(), {describe_fence(host)}, [host](const VolumeRecord& record) {
+                return (!has_guest(record) || record.attachment().host() != host) &&
+                       record.successor().attachment().host() != host;
+              }};
+    }
+    TrackedCommand command{request.name(), {}, std::not_fn(has_guest)};
     if (request.is_forced()) command.permitted_changes = {kForcedDetach};
     return command;
   }
@@ -125,10 +133,19 @@ size_t CommandChecker::begin_command(std::string_view method_name,
   return commands_.size() - 1;
 }
 
-void CommandChecker::end_command(size_t index, bool has_succeeded) {
+void CommandChecker::end_command(size_t index, const absl::Status& status) {
+  const bool has_succeeded = status.ok();
   TrackedCommand& command = commands_.at(index);
   const Duration now = environment_.scheduler.get_time();
   command.expiry_time = has_succeeded ? now : std::max(now, command.deadline);
+  command.is_outcome_final |= !rpc::has_unknown_outcome(status);
+  // A switchover does not wait for etcd.
+  if (has_succeeded && command.method_name != rpc::kMigrateVolume.name) {
+    for (TrackedCommand& earlier : commands_) {
+      earlier.is_outcome_final |= earlier.volume_name == command.volume_name &&
+                                  earlier.deadline + kCommandDeadline < command.deadline;
+    }
+  }
   if (!is_enabled_ || was_etcd_restored_ || !has_succeeded || !command.has_effect) return;
   ++environment_.counters["check: effect of a successful command"];
   if (command.was_effect_observed) return;
@@ -150,10 +167,12 @@ void CommandChecker::handle_change(const KeyValue& change) {
 void CommandChecker::check_change_is_permitted(const std::string& volume_name,
                                                const std::string& change) {
   ++environment_.counters["check: start time of a change"];
-  // etcd may apply a transaction any time after it was sent.
   const Duration send_time = environment_.etcd.get_send_time();
   const auto permits_change = [&](const TrackedCommand& command) {
-    return command.volume_name == volume_name && send_time <= command.expiry_time &&
+    // The successor of a direct handover may be recorded at any time after its release.
+    const bool is_timely = command.method_name == rpc::kMigrateVolume.name ||
+                           (send_time <= command.expiry_time && !command.is_outcome_final);
+    return command.volume_name == volume_name && is_timely &&
            std::ranges::count(command.permitted_changes, change) > 0;
   };
   if (std::ranges::any_of(commands_, permits_change)) return;

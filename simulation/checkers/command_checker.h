@@ -15,7 +15,9 @@ namespace remora::sim {
 // Compares the operator's commands with the volume records in etcd, and checks that
 // - the record had the effect of a successful command at some time between its request and reply;
 // - a claim, preparation, limit or deletion was sent to etcd only while a command for it was
-//   pending, or before the deadline of one that has failed.
+//   pending, or before the deadline of one that has failed;
+// - etcd applied none after its command's definite result, nor after the success of a command that
+//   began after its deadline.
 // A handover is recorded after its reply, so OwnershipChecker checks the effect of a migration.
 // A restore of etcd ends the checks, because it undoes effects and a recovery repeats them.
 class CommandChecker {
@@ -29,7 +31,7 @@ class CommandChecker {
   void enable_checks() { is_enabled_ = true; }
   // Returns the index for end_command().
   size_t begin_command(std::string_view method_name, const google::protobuf::Message& request);
-  void end_command(size_t index, bool has_succeeded);
+  void end_command(size_t index, const absl::Status& status);
 
  private:
   struct TrackedCommand {
@@ -40,6 +42,7 @@ class CommandChecker {
     std::string method_name{};
     Duration deadline{};
     Duration expiry_time = Duration::max();  // Of `permitted_changes`.
+    bool is_outcome_final = false;
     bool was_effect_observed = false;
   };
 

@@ -1,5 +1,7 @@
 #include "simulation/checkers/ownership_checker.h"
 
+#include "replication/record/record_changes.h"
+
 namespace remora::sim {
 
 using enum OwnershipCommand;
@@ -13,7 +15,8 @@ void OwnershipChecker::observe_command(OwnershipCommand command, const std::stri
 void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous, bool is_rebuilt) {
   const auto add_attachment = [this](const proto::Attachment& attachment) -> AttachmentState& {
     return attachments_
-        .try_emplace(AttachmentId(attachment.id()), AttachmentState{attachments_.size()})
+        .try_emplace(AttachmentId(attachment.id()),
+                     AttachmentState{.rank = attachments_.size(), .host = attachment.host()})
         .first->second;
   };
   if (record_.has_successor()) add_attachment(record_.successor().attachment());
@@ -28,6 +31,12 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
   if (!is_rebuilt && record_.is_forced() && record_.epoch() > previous.epoch()) {
     handle_forced_claim(previous);
   }
+  for (const auto* guest : {&record_.attachment(), &record_.successor().attachment()}) {
+    if (!is_rebuilt && is_host_being_fenced(record_, guest->host()))
+      displacing_epochs_[AttachmentId(guest->id())] = Epoch(record_.epoch());
+  }
+  if (is_rebuilt && is_displaced_by_lost_claim(record_.attachment()))
+    restore_attachment(record_.attachment());
   if (is_rebuilt && is_displaced_by_lost_claim(record_.successor().attachment())) {
     restore_attachment(record_.successor().attachment());
   }
@@ -75,16 +84,37 @@ void OwnershipChecker::restore_attachment(const proto::Attachment& attachment) {
   entry->second.is_claim_undone = true;
 }
 
+// The guest that the fence ends is that of a running destination, if there is one.
+bool OwnershipChecker::is_detach_by_fence_allowed(const proto::VolumeRecord& previous) const {
+  const bool is_direct =
+      is_direct_successor(AttachmentId(direct_successor_.attachment().id()), previous);
+  const proto::Successor& successor = is_direct ? direct_successor_ : previous.successor();
+  const proto::Attachment& destination = successor.attachment();
+  const bool is_released = !previous.is_forced() && destination.id() != 0 &&
+                           last_release_epoch_ == Epoch(previous.opened_epoch()) &&
+                           last_release_successor_id_ == AttachmentId(destination.id());
+  // A destination's takeover may find that the source had already released for its fence.
+  const bool is_source_detached = last_release_epoch_ == Epoch(previous.opened_epoch()) &&
+                                  last_release_successor_id_ == AttachmentId();
+  if (is_source_detached && has_command(kFence, successor.source().host())) return true;
+  if (is_released && has_command(kFence, destination.host())) return true;
+  return has_command(kFence, previous.attachment().host()) &&
+         !(is_released && !successor.is_abort() &&
+           attachments_.at(last_release_successor_id_).is_running);
+}
+
 bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) const {
   const proto::Attachment& next = record_.attachment();
   const bool is_free = !previous.has_attachment() || previous.attachment().is_internal();
+  if ((next.id() == 0 || next.is_internal()) && is_detach_by_fence_allowed(previous)) return true;
   if (next.id() == 0) return is_free || has_command(kDetach) || has_command(kForcedDetach);
   if (next.is_internal()) return is_free || has_command(kForcedDetach);
   if (is_direct_successor(AttachmentId(next.id()), previous)) return true;
   if (next.id() == previous.successor().attachment().id()) {
     if (previous.is_forced()) return false;
     if (previous.successor().is_abort()) return has_command(kAbort);
-    return can_write(AttachmentId(next.id())) || has_command(kMigrate, next.host());
+    return previous.fence().keeps_destination() || can_write(AttachmentId(next.id())) ||
+           has_command(kMigrate, next.host());
   }
   // A direct successor that reaches etcd but no member. Epoch 0 has no release.
   if (previous.epoch() != 0 && record_.opened_epoch() == previous.epoch() + 1 &&
@@ -113,8 +143,9 @@ void OwnershipChecker::observe_direct_successor(const proto::Successor& successo
   const size_t rank = successor.reserved_epoch() > record_.opened_epoch()
                           ? attachments_.size()
                           : attachments_.at(AttachmentId(successor.source().id())).rank;
-  attachments_.try_emplace(AttachmentId(attachment.id()),
-                           AttachmentState{.rank = rank, .is_published = false});
+  attachments_.try_emplace(
+      AttachmentId(attachment.id()),
+      AttachmentState{.rank = rank, .is_published = false, .host = attachment.host()});
 }
 
 bool OwnershipChecker::is_direct_successor(AttachmentId id,
@@ -141,14 +172,24 @@ void OwnershipChecker::confirm_detach(AttachmentId id) {
   min_writer_rank_ = std::max(min_writer_rank_, attachments_.at(id).rank + 1);
 }
 
+std::vector<AttachmentId> OwnershipChecker::list_attachments_on(const std::string& host) const {
+  std::vector<AttachmentId> ids;
+  for (const auto& [id, attachment] : attachments_) {
+    if (attachment.host == host && attachment.is_published) ids.push_back(id);
+  }
+  return ids;
+}
+
 bool OwnershipChecker::is_fenced(AttachmentId id, bool is_write) const {
   const AttachmentState& attachment = attachments_.at(id);
-  return attachment.rank < (is_write ? min_writer_rank_ : min_reader_rank_) ||
+  return attachment.is_host_fenced ||
+         attachment.rank < (is_write ? min_writer_rank_ : min_reader_rank_) ||
          (attachment.has_failed && !has_command(kAbort));
 }
 
 bool OwnershipChecker::is_fenced_by_command(AttachmentId id) const {
-  return attachments_.contains(id) && attachments_.at(id).rank < min_writer_rank_;
+  return attachments_.contains(id) &&
+         (attachments_.at(id).is_host_fenced || attachments_.at(id).rank < min_writer_rank_);
 }
 
 void OwnershipChecker::handle_success(AttachmentId id, bool is_write, bool was_fenced) {
@@ -177,7 +218,8 @@ void OwnershipChecker::handle_end(AttachmentId id) {
   const bool is_successor =
       id == AttachmentId(record_.successor().attachment().id()) || is_direct_successor(id, record_);
   const bool is_unrecorded_owner = is_successor && attachment.is_running && !record_.is_forced();
-  if ((is_owner && !is_released) || is_unrecorded_owner) {
+  if (((is_owner && !is_released) || is_unrecorded_owner) &&
+      !is_host_being_fenced(record_, attachment.host)) {
     environment_.report_violation("guest failed while attached: volume={} attachment={:016x}",
                                   record_.name(), id);
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "io/io_error.h"
 #include "proto/records.pb.h"
@@ -18,14 +19,16 @@ enum class OwnershipCommand : uint8_t {
   kDetach,
   kForcedDetach,
   kMigrate,
-  kAbort
+  kAbort,
+  kFence
 };
 
 // Checks for one volume that
-// - the recorded attachment changes only as an operator's command or a first write allows;
+// - the recorded attachment changes only as an operator's command or a first write allows, so a
+//   fence ends no running guest on another host;
 // - a guest's request fails only if its attachment has ended;
 // - a request that starts after its attachment has ended never succeeds.
-// A command that timed out may take effect at any later time, so commands never expire.
+// Commands never expire here; CommandChecker checks the times of their effects.
 class OwnershipChecker {
  public:
   // `record` is the volume's current record and outlives this object.
@@ -43,6 +46,9 @@ class OwnershipChecker {
   void confirm_owner(AttachmentId id);
   // A detach command, issued while the record named `id`, has succeeded.
   void confirm_detach(AttachmentId id);
+  std::vector<AttachmentId> list_attachments_on(const std::string& host) const;
+  // A fence of the host of `id`, issued after list_attachments_on() returned it, has succeeded.
+  void confirm_fence(AttachmentId id) { attachments_.at(id).is_host_fenced = true; }
 
   // A guest reads once its attachment is the successor or has opened an epoch. It writes once that
   // has opened an epoch or allow_writes() was called.
@@ -69,8 +75,10 @@ class OwnershipChecker {
     bool is_running = false;  // It has written, or a command returned it as the owner.
     bool was_superseded = false;
     bool has_failed = false;
+    bool is_host_fenced = false;
     // The claim that superseded it is lost with etcd's data, and it has not written since.
     bool is_claim_undone = false;
+    std::string host{};
   };
 
   bool has_command(OwnershipCommand command, const std::string& host = "") const {
@@ -82,6 +90,7 @@ class OwnershipChecker {
   // True if the rebuilt record lacks the forced claim that has ended `attachment`.
   bool is_displaced_by_lost_claim(const proto::Attachment& attachment) const;
   void restore_attachment(const proto::Attachment& attachment);
+  bool is_detach_by_fence_allowed(const proto::VolumeRecord& previous) const;
   bool is_change_allowed(const proto::VolumeRecord& previous) const;
 
   Environment& environment_;

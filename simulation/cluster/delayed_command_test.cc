@@ -221,15 +221,16 @@ TEST_P(DelayedCommandTest, PreparationThatEtcdRecordsAfterItsCommandHasFailedIsC
     ASSERT_NO_FATAL_FAILURE(expect_unchanged_owner());
     EXPECT_FALSE(volume->record.has_successor());
   }
-  // The swaps above expire unapplied. This one is sent before the deadline, and applied after it.
+  // The swaps above expire unapplied. This one is applied before the deadline, and answered after
+  // it.
   SimulatedKeyValueStore& client = first_peer->get_key_values();
-  client.get_options() = {.latency = {6s, 6s}, .timeout = 20s};
+  client.get_options() = {.latency = {3s, 3s}, .timeout = 20s};
   simulation->get_operator().send_command(Command::kPrepareMigration, *volume,
                                           second_peer->get_name());
   ASSERT_TRUE(simulation->run_for(50ms));
   client.get_options() = {};
-  ASSERT_FALSE(wait_for_commands().ok());
   ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_successor(); }, 6s));
+  ASSERT_FALSE(wait_for_commands().ok());
   ASSERT_TRUE(simulation->run_for(7s));
   if (volume->record.has_successor())
     cluster->environment.report_violation("failed command left its preparation");

@@ -29,6 +29,7 @@ bool is_applicable(Command command, const MonitoredVolume& volume) {
     case Command::kForcedDetach:
     case Command::kPrepareMigration:
     case Command::kMigrate:
+    case Command::kFence:
       return volume.has_guest();
     case Command::kFirstWrite:
       return volume.record.has_successor();
@@ -118,6 +119,13 @@ std::string Operator::draw_host(Command command, const MonitoredVolume& volume) 
   if (command == Command::kMigrate && volume.record.has_successor() && random.draw_boolean(0.8)) {
     return volume.record.successor().attachment().host();
   }
+  if (command == Command::kFence) {
+    const proto::VolumeRecord& record = volume.record;
+    const proto::Attachment* guest =
+        random.draw_element({&record.attachment(), &record.attachment(),
+                             &record.successor().attachment(), &record.predecessor().attachment()});
+    if (!guest->host().empty()) return guest->host();
+  }
   return random.draw_element(cluster_.hosts)->get_name();
 }
 
@@ -139,6 +147,8 @@ void Operator::send_command(Command command, MonitoredVolume& volume, const std:
     case Command::kPrepareMigration:
     case Command::kMigrate:
       return migrate_volume(volume, host, command == Command::kPrepareMigration);
+    case Command::kFence:
+      return fence_host(volume, host);
     case Command::kFirstWrite:
       return start_first_write(volume);
     case Command::kAbortMigration:
@@ -185,7 +195,7 @@ void Operator::call_leader(const rpc::Method<Request, Response>& method, const R
         spdlog::info("{} {} returned {}", name, description, response.status().ToString());
         ++environment_.counters[fmt::format("command: {}{}", name, response.ok() ? "" : " failed")];
         --pending_count_;
-        command_checker_.end_command(index, response.ok());
+        command_checker_.end_command(index, response.status());
         last_status_ = response.status();
         if (response.ok()) on_success(*response);
       });
@@ -235,10 +245,31 @@ void Operator::detach_volume(MonitoredVolume& volume, bool is_forced) {
       });
 }
 
+void Operator::fence_host(MonitoredVolume& volume, const std::string& host) {
+  auto request = make_request<proto::DetachVolumeRequest>(volume);
+  request.set_is_forced(true);
+  request.set_host(host);
+  volume.ownership.observe_command(OwnershipCommand::kFence, host);
+  call_leader(rpc::kDetachVolume, request,
+              [&volume, ids = volume.ownership.list_attachments_on(host)](
+                  const proto::DetachVolumeResponse& /*response*/) {
+                if (volume.is_rolled_back) return;
+                for (const AttachmentId id : ids) volume.ownership.confirm_fence(id);
+              });
+}
+
 void Operator::migrate_volume(MonitoredVolume& volume, const std::string& host,
                               bool is_preparation) {
   auto request = make_request<proto::MigrateVolumeRequest>(volume);
   request.set_host(host);
+  // A switchover stays unrecorded for too short a time to meet a uniformly drawn fence.
+  if (is_active_ && volume.has_guest() &&
+      std::ranges::count(cluster_.parameters.commands, Command::kFence) > 0 &&
+      environment_.get_random().draw_boolean(0.3)) {
+    schedule_command(
+        2s, Command::kFence, volume,
+        environment_.get_random().draw_boolean(0.7) ? volume.record.attachment().host() : host);
+  }
   if (is_preparation) {
     if (!incoming_domain_uuid_.empty()) {
       request.mutable_vm()->set_uuid(incoming_domain_uuid_);

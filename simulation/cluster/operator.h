@@ -56,6 +56,7 @@ class Operator {
 
   void attach_volume(MonitoredVolume& volume, const std::string& host, bool is_forced);
   void detach_volume(MonitoredVolume& volume, bool is_forced);
+  void fence_host(MonitoredVolume& volume, const std::string& host);
   void migrate_volume(MonitoredVolume& volume, const std::string& host, bool is_preparation);
   void resize_volume(MonitoredVolume& volume);
   void start_first_write(MonitoredVolume& volume);

@@ -63,6 +63,7 @@ enum class Command : uint8_t {
   kVerify,
   kResize,
   kLimit,
+  kFence,
   kCount
 };
 

@@ -73,11 +73,12 @@ class SimulatedKeyValueStore::PrefixWatch final : public Watch {
 };
 
 template <class Result, class Operation>
-void SimulatedKeyValueStore::send_request(Operation operation, Callback<void(Result)> done) {
+void SimulatedKeyValueStore::send_request(Operation operation, Callback<void(Result)> done,
+                                          Duration added_delay) {
   if (process_.is_crashed()) return;
   ++request_count_;
   Random& random = process_.get_random();
-  Duration request_delay = options_.latency.draw_delay(random);
+  Duration request_delay = added_delay + options_.latency.draw_delay(random);
   if (random.draw_boolean(options_.late_request_probability)) {
     request_delay = options_.timeout + random.draw_log_uniform(1ms, options_.max_lateness);
   }
@@ -124,6 +125,10 @@ void SimulatedKeyValueStore::execute(Transaction transaction,
   const bool is_read_only = transaction.puts.empty() && transaction.deletes.empty();
   KeyValueService* source = is_read_only && stale_source_ != nullptr ? stale_source_ : &service_;
   if (history_.crash_count != process_.get_crash_count()) history_ = {process_.get_crash_count()};
+  Duration added_delay{};
+  for (const Transaction::Put& put : transaction.puts) {
+    if (const auto entry = put_delays_.extract(put.key)) added_delay = entry.mapped();
+  }
   send_request(
       [source, is_known = history_.has_seen_rollback,
        send_time = process_.get_scheduler().get_time(),
@@ -140,7 +145,8 @@ void SimulatedKeyValueStore::execute(Transaction transaction,
               history_.max_revision = std::max(history_.max_revision, result->revision);
             }
             done(std::move(result));
-          }));
+          }),
+      added_delay);
 }
 
 std::unique_ptr<KeyValueStore::Watch> SimulatedKeyValueStore::watch(

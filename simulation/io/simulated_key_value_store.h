@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "io/key_value_store.h"
 #include "simulation/io/key_value_service.h"
 #include "simulation/io/process.h"
@@ -41,6 +43,9 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   // Transactions that write nothing are answered from `source`, as by a stale etcd member. Null
   // ends that.
   void set_stale_source(KeyValueService* source) { stale_source_ = source; }
+  // The next transaction that puts `key` takes `delay` to reach the service.
+  void delay_next_put(const std::string& key, Duration delay) { put_delays_[key] = delay; }
+  bool has_pending_put_delay() const { return !put_delays_.empty(); }
   // Reads, transactions and lease calls since construction.
   uint64_t get_request_count() const { return request_count_; }
   // True if a reply has shown the running process that etcd's revision has decreased.
@@ -59,7 +64,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
 
   bool is_connected() const { return is_reachable_ && service_.is_available(); }
   template <class Result, class Operation>
-  void send_request(Operation operation, Callback<void(Result)> done);
+  void send_request(Operation operation, Callback<void(Result)> done, Duration added_delay = {});
 
   KeyValueService& service_;
   Process& process_;
@@ -67,6 +72,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   bool is_reachable_ = true;
   KeyValueService* stale_source_ = nullptr;
   uint64_t request_count_ = 0;
+  std::map<std::string, Duration> put_delays_;
   ReplyHistory history_;
   Lifetime lifetime_;
 };

@@ -177,9 +177,12 @@ TEST_F(PlacementServiceTest, ConcurrentPreparationsKeepEachStoreWithinTheAdmissi
   for (int index = 0; index < kVolumeCount; ++index) add_guest(std::to_string(index), "host0");
   scheduler.run_for(1s);
   finishes_copies = false;
-  add_hosts(1, /*store_bytes=*/3 * kGiB, /*store_count=*/2);
   rpc::Channel channel(client.process, "placement",
                        [&] { return client.network.connect("placement0:1", "placement"); });
+  // On an open connection, the commands precede the planner's spares on the new host.
+  channel.call(rpc::kCheckLeader, {}, 1s, [](const auto& /*result*/) {});
+  scheduler.run_for(100ms);
+  add_hosts(1, /*store_bytes=*/3 * kGiB, /*store_count=*/2);
   int reply_count = 0;
   for (int index = 0; index < kVolumeCount; ++index) {
     proto::MigrateVolumeRequest request;

@@ -92,7 +92,7 @@ void DomainWriteGate::cancel_preparation(AttachmentId destination_id) {
       "preparation of attachment {:016x}",
       owner.get_record().name(), destination_id);
   owner.get_closer().cancel_handover(
-      destination_id, lifetime_.guard([this](const absl::Status& status) {
+      destination_id, {}, lifetime_.guard([this](const absl::Status& status) {
         cancelling_epoch_ = {};
         schedule_retry(status.ok() ? Duration::zero() : kMaxPollInterval);
       }));

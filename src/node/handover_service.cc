@@ -1,7 +1,6 @@
 #include "node/handover_service.h"
 
 #include "proto/attachments.pb.h"
-#include "replication/protocol/command_deadline.h"
 
 namespace remora {
 namespace {
@@ -21,15 +20,14 @@ Owner* find_source(AttachmentTable& attachments, uint64_t source_id, uint64_t su
 
 void prepare_handover(const HostContext& host, Owner& owner,
                       const proto::PrepareHandoverRequest& request, rpc::Responder responder) {
-  owner.get_closer().prepare_handover(
-      request, get_deadline(host, request),
-      [&host, &owner, responder = std::move(responder)](const absl::Status& status) mutable {
-        if (!status.ok()) return responder.fail(status);
-        proto::PrepareHandoverResponse response;
-        response.set_record_revision(owner.get_record_revision());
-        *response.mutable_time() = get_host_time(host);
-        responder.reply(response);
-      });
+  owner.get_closer().prepare_handover(request, [&host, &owner, responder = std::move(responder)](
+                                                   const absl::Status& status) mutable {
+    if (!status.ok()) return responder.fail(status);
+    proto::PrepareHandoverResponse response;
+    response.set_record_revision(owner.get_record_revision());
+    *response.mutable_time() = get_host_time(host);
+    responder.reply(response);
+  });
 }
 
 void release_volume(Owner& owner, const proto::ReleaseRequest& request, rpc::Responder responder) {

@@ -41,7 +41,7 @@ std::optional<Redundancy> find_required_redundancy(DefectiveStore::Kind kind) {
 
 StoreReplacer::StoreReplacer(HostContext& host, StoreSet& stores, rpc::Server& server)
     : host_(host), stores_(stores), start_time_(host.loop.get_time()), timer_(host.loop) {
-  server.add_handler(rpc::kDiscardStore, [this](const auto& request, rpc::Responder responder) {
+  server.add_handler(rpc::kHostDiscardStore, [this](const auto& request, rpc::Responder responder) {
     auto found = find_stores(request);
     if (!found.ok()) return responder.fail(found.status());
     discard_stores(*std::move(found), request.is_forced(),
@@ -49,7 +49,7 @@ StoreReplacer::StoreReplacer(HostContext& host, StoreSet& stores, rpc::Server& s
                      responder.finish(status);
                    });
   });
-  server.add_handler(rpc::kReadmitStore, [this](const auto& request, rpc::Responder responder) {
+  server.add_handler(rpc::kHostReadmitStore, [this](const auto& request, rpc::Responder responder) {
     responder.finish(readmit_store(request));
   });
   timer_.start(kCheckInterval, [this] { check_stores(); });

@@ -14,7 +14,7 @@ namespace remora {
 // strength of each other's copies. Thread ownership: the host's event loop.
 class StoreReplacer {
  public:
-  // Answers kDiscardStore and kReadmitStore on `server`. The arguments outlive this object.
+  // Answers kHostDiscardStore and kHostReadmitStore on `server`. The arguments outlive this object.
   StoreReplacer(HostContext& host, StoreSet& stores, rpc::Server& server);
 
  private:

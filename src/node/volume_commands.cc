@@ -41,12 +41,13 @@ bool is_forced_attach(const proto::HostAttachRequest& request) { return request.
 
 // A domain can start on an attachment that a command made.
 StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMachine& vm,
-                                StatusCallback done) {
-  return [&attachment, vm, done = std::move(done)](const absl::Status& status) mutable {
+                                const CommandContext& command, StatusCallback done) {
+  return [&attachment, vm, command, done = std::move(done)](const absl::Status& status) mutable {
     Owner* owner = attachment.get_owner();
     if (!status.ok() || owner->get_effective_record().attachment().vm().uuid() == vm.uuid())
       return done(status);
     owner->change_settings(
+        command,
         [vm](proto::VolumeRecord& record) {
           *record.mutable_attachment()->mutable_vm() = vm;
           return absl::OkStatus();
@@ -55,29 +56,13 @@ StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMach
   };
 }
 
-StatusCallback fence_source_before(Attachment& attachment, StatusCallback done) {
-  return [&attachment, done = std::move(done)](const absl::Status& status) mutable {
+StatusCallback fence_source_before(Attachment& attachment, const CommandContext& command,
+                                   StatusCallback done) {
+  return [&attachment, command, done = std::move(done)](const absl::Status& status) mutable {
     if (!status.ok() || !attachment.get_owner()->get_effective_record().has_predecessor())
       return done(status);
-    attachment.get_owner()->get_closer().fence_source(std::move(done));
+    attachment.get_owner()->get_closer().fence_source(command, std::move(done));
   };
-}
-
-// The new revision invalidates an earlier command's claim that has not reached etcd yet.
-StatusCallback rewrite_record_before(Attachment& attachment, EventLoop& loop, Instant deadline,
-                                     StatusCallback done) {
-  return
-      [&attachment, &loop, deadline, done = std::move(done)](const absl::Status& status) mutable {
-        if (!status.ok()) return done(status);
-        attachment.get_owner()->change_settings(
-            [&loop, deadline](proto::VolumeRecord& record) {
-              if (loop.get_time() >= deadline)
-                return absl::DeadlineExceededError(
-                    "etcd did not store the volume's record before the command's deadline");
-              return force_swap(record);
-            },
-            std::move(done), deadline);
-      };
 }
 
 }  // namespace
@@ -141,7 +126,8 @@ void VolumeCommands::run_with_record(const Request& request, rpc::Responder resp
 void VolumeCommands::attach_volume(const proto::HostAttachRequest& request,
                                    const metadata::VersionedVolume& volume,
                                    rpc::Responder responder) {
-  if (!request.is_deputy() || volume.record.has_deputy())
+  if (!request.is_deputy() || request.has_fence() || volume.record.has_fence() ||
+      volume.record.has_deputy())
     return claim_volume(request, volume, std::move(responder));
   check_owner_is_gone(
       host_, lifetime_, volume.record,
@@ -154,6 +140,7 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
                                   const metadata::VersionedVolume& volume,
                                   rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
+  const CommandContext command = get_command_context(host_, request);
   const bool is_new = attachment == nullptr ||
                       attachment->get_identity().is_internal() != request.is_internal() ||
                       attachment->get_identity().transfer_id() != request.transfer_id();
@@ -167,17 +154,15 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
     if (!opened.ok()) return responder.fail(opened.status());
     attachment = *opened;
     const ClaimKind kind = request.is_forced() ? ClaimKind::kForcedAttach : ClaimKind::kAttach;
-    attachment->start_takeover(volume, request.is_deputy() ? ClaimKind::kDeputy : kind,
-                               get_deadline(host_, request));
+    attachment->start_takeover(
+        volume, {request.is_deputy() ? ClaimKind::kDeputy : kind, request.fence()}, command);
   } else if (volume.record.has_missing_proof()) {
-    attachment->start_takeover(volume, ClaimKind::kForcedAttach, get_deadline(host_, request));
+    attachment->start_takeover(volume, {ClaimKind::kForcedAttach}, command);
   }
   StatusCallback done = make_attachment_reply(*attachment, std::move(responder));
-  if (request.has_vm()) done = record_vm_before(*attachment, request.vm(), std::move(done));
-  if (request.is_forced()) done = fence_source_before(*attachment, std::move(done));
-  if (request.is_forced() && !request.is_internal() && !is_new)
-    done = rewrite_record_before(*attachment, host_.loop, get_deadline(host_, request),
-                                 std::move(done));
+  if (request.has_vm())
+    done = record_vm_before(*attachment, request.vm(), command, std::move(done));
+  if (request.is_forced()) done = fence_source_before(*attachment, command, std::move(done));
   attachment->await_serving(std::move(done));
 }
 
@@ -255,8 +240,10 @@ absl::StatusOr<Attachment*> VolumeCommands::open_destination(
   Attachment* successor = find_live_attachment(record.successor().attachment());
   if (successor != nullptr && record.successor().is_abort() == request.is_abort()) {
     // The domain may have started after the preparation.
+    const proto::VirtualMachine& recorded_vm = record.successor().attachment().vm();
     if (request.has_vm() && successor->is_prepared() &&
-        request.vm().uuid() != record.successor().attachment().vm().uuid()) {
+        (request.vm().uuid() != recorded_vm.uuid() ||
+         (request.vm().is_incoming() && !recorded_vm.is_incoming()))) {
       successor->start_preparation(record, request, StoreId());
     }
     return successor;
@@ -290,14 +277,14 @@ void VolumeCommands::cancel_migration(const proto::HostCancelRequest& request,
   if (volume.record.has_successor() && !ownership_status.ok())
     return responder.fail(ownership_status);
   attachment->await_serving(
-      [this, attachment, successor_id, deadline = get_deadline(host_, request),
+      [attachment, successor_id, command = get_command_context(host_, request),
        done = rpc::make_status_reply(std::move(responder))](const absl::Status& status) mutable {
         if (!status.ok()) return done(absl::AbortedError(status.message()));
         // A successor that takes over is recorded as both until its epoch opens.
         if (attachment->get_identity().id() == successor_id.value())
           return done(absl::AbortedError("the switchover has finished"));
-        if (host_.loop.get_time() >= deadline) return done(make_expired_error());
-        attachment->get_owner()->get_closer().cancel_handover(successor_id, std::move(done));
+        attachment->get_owner()->get_closer().cancel_handover(successor_id, command,
+                                                              std::move(done));
       });
 }
 
@@ -308,8 +295,8 @@ void VolumeCommands::fence_source(const proto::HostCancelRequest& request,
   if (attachment == nullptr) return responder.fail(make_released_error(host_, volume.record));
   const absl::Status status = check_command_is_current(host_, request, volume.record);
   if (!status.ok()) return responder.fail(status);
-  attachment->await_serving(
-      fence_source_before(*attachment, rpc::make_status_reply(std::move(responder))));
+  attachment->await_serving(fence_source_before(*attachment, get_command_context(host_, request),
+                                                rpc::make_status_reply(std::move(responder))));
 }
 
 void VolumeCommands::await_switchover(const proto::VolumeRequest& /*request*/,
@@ -341,18 +328,15 @@ void VolumeCommands::update_volume(const proto::HostUpdateRequest& request,
           responder.finish(result.status());
         });
   };
-  attachment->await_serving([this, attachment, request, revision = volume.revision,
+  attachment->await_serving([this, attachment, request,
                              done = std::move(reload_record)](const absl::Status& status) mutable {
     if (!status.ok()) return done(status);
-    // etcd may have applied an earlier update after it expired.
-    if (revision > attachment->get_owner()->get_record_revision())
-      attachment->get_owner()->change_settings(force_swap, [](const absl::Status& /*status*/) {});
     attachment->get_owner()->change_settings(
-        [this, request](proto::VolumeRecord& record) {
-          if (host_.loop.get_time() >= get_deadline(host_, request)) return make_expired_error();
+        get_command_context(host_, request),
+        [request](proto::VolumeRecord& record) {
           return metadata::apply_update_request(record, request);
         },
-        std::move(done), get_deadline(host_, request));
+        std::move(done));
   });
 }
 

@@ -34,8 +34,12 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
             if (is_elected_) reconciler_.handle_record_change(volume);
           },
           [this] { start_if_ready(); }),
-      arrivals_(loop),
-      context_{loop, store_, hosts_, monitor_, catalog_, events, arrivals_},
+      arrivals_(loop,
+                [this](const std::string& volume, auto done) {
+                  read_current_volume(context_, volume, std::move(done));
+                }),
+      tokens_(loop, store_, std::bind_front(&LeaderElection::get_key_revision, &election)),
+      context_{loop, store_, hosts_, monitor_, catalog_, events, arrivals_, tokens_},
       reconciler_(context_, options.host_replacement_delay, options.step_interval),
       balancer_(context_, reconciler_, options.host_replacement_delay),
       maintenance_(context_, std::bind_front(&Leader::handle_host_change, this),

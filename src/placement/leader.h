@@ -52,6 +52,7 @@ class Leader {
   HostMonitor monitor_;
   VolumeCatalog catalog_;
   ArrivalTracker arrivals_;
+  CommandTokens tokens_;
   Context context_;
   Reconciler reconciler_;
   Balancer balancer_;

@@ -23,6 +23,8 @@ class LeaderElection {
 
   // Returns the leader key's revision while this instance holds it under a current lease, or zero.
   Revision get_leased_revision() const;
+  // While leading: the revision at which the key last named this instance.
+  Revision get_key_revision() const { return key_revision_; }
   // `revision` is a result of get_leased_revision() that a host has received from any instance.
   void handle_reported_revision(Revision revision);
   // Of the last attempt to obtain or renew a lease.

@@ -4,11 +4,11 @@
 
 #include <optional>
 
+#include "base/check.h"
 #include "metadata/generation_guard.h"
 #include "placement/commands/authorization.h"
 #include "placement/events/command_event.h"
 #include "placement/events/event_log.h"
-#include "placement/expiring_stream.h"
 #include "placement/leader.h"
 #include "placement/leader_election.h"
 #include "placement/succession.h"
@@ -106,10 +106,9 @@ class PlacementService::Instance {
   }
 
   absl::Status start() {
-    auto listener =
-        network_.listen(options_.listen_address, [this](std::unique_ptr<Stream> stream) {
-          server_.accept(placement::make_expiring_stream(loop_, std::move(stream)));
-        });
+    auto listener = network_.listen(
+        options_.listen_address,
+        [this](std::unique_ptr<Stream> stream) { server_.accept(std::move(stream)); });
     if (!listener.ok()) return listener.status();
     listener_ = *std::move(listener);
     election_.emplace(loop_, store_, get_address(),
@@ -126,9 +125,11 @@ class PlacementService::Instance {
   template <class Request, class Response, class Commands, class... Parameters>
   void add_command(const rpc::Method<Request, Response>& method,
                    void (Commands::*command)(const Request&, Parameters...)) {
+    REMORA_CHECK(method.has_deadline || method.roles == rpc::kReaders);
     Request::GetDescriptor();  // The first use of reflection is too slow for a migration's pause.
     server_.add_handler(method, [this, method, command](const Request& request,
-                                                        rpc::Responder responder) {
+                                                        rpc::Responder responder,
+                                                        std::optional<Instant> client_deadline) {
       if (!leader_ || !leader_->is_ready()) return responder.fail(make_not_leader_error());
       // The caches may be wrong. A prepared migration's switchover does not depend on them.
       if (method.id != rpc::kMigrateVolume.id) {
@@ -143,7 +144,8 @@ class PlacementService::Instance {
       }
       if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
       const auto shared_responder = std::make_shared<rpc::Responder>(std::move(responder));
-      auto reply = [this, method, generation = store_.get_generation(), caller, shared_responder,
+      auto reply = [this, method, command_id = ++last_command_id_,
+                    generation = store_.get_generation(), caller, shared_responder,
                     event = std::move(event)](absl::StatusOr<Response> result) mutable {
         // The query's own read of etcd may have found a generation that the caches lack.
         if (is_query(method) && generation != store_.get_generation()) {
@@ -152,13 +154,16 @@ class PlacementService::Instance {
         if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
           if (result.ok()) placement::redact_volume(caller, *result);
         }
+        if (!result.ok())
+          result = leader_->get_context().tokens.annotate_failure(command_id, result.status());
         send_result(*shared_responder, result);
         if (event) event->record_outcome(result.status());
       };
       const placement::Context context = leader_->get_context();
       std::erase_if(responders_, [](const auto& entry) { return entry.second.expired(); });
-      responders_[++last_command_id_] = shared_responder;
-      const placement::CommandDeadline deadline(loop_, responders_, last_command_id_);
+      responders_[last_command_id_] = shared_responder;
+      const placement::CommandDeadline deadline(loop_, client_deadline.value_or(Instant::max()),
+                                                responders_, last_command_id_);
       auto run_command = [=, commands = &leader_->get_commands<Commands>()](
                              const Request& permitted, ResultCallback<Response> done) {
         if constexpr (sizeof...(Parameters) == 1) {
@@ -235,7 +240,7 @@ class PlacementService::Instance {
   Network& network_;
   metadata::GenerationGuard store_;
   PlacementOptions options_;
-  rpc::Server server_;
+  rpc::Server server_{loop_};
   placement::EventLog event_log_;
   std::unique_ptr<Listener> listener_;
   // After start(), exactly one of these two exists.

@@ -7,12 +7,16 @@
 #include <vector>
 
 #include "rpc/call_failure.h"
+#include "rpc/deadline.h"
 
 namespace remora::rpc {
 namespace {
 
 // Not zero, so that a caller who retries at once cannot monopolize the event loop.
 constexpr Duration kUnknownAddressDelay = 1ms;
+
+// A deadline is earlier by a tenth of this age.
+constexpr Duration kMaxClockSampleAge = 2s;
 
 struct PendingCall {
   RequestId request_id;
@@ -57,6 +61,26 @@ class Channel::Connection final : public StreamHandler,
     if (!failure_timer_.is_running()) start_failure_timer();
   }
 
+  void start_call_with_deadline(const RawMethod& method, Bytes body, Instant deadline,
+                                Duration timeout, RawCompletion done) {
+    if (clock_sample_ && loop_.get_time() < clock_sample_->receive_time + kMaxClockSampleAge) {
+      const Instant peer_deadline = clock_sample_->convert_time(deadline);
+      return start_call(method, {body, view_time(peer_deadline)}, timeout, std::move(done));
+    }
+    clock_sample_.reset();
+    start_call({.id = kKeepaliveMethodId, .name = method.name}, {}, timeout,
+               [=, this, body = std::vector(body.begin(), body.end()), done = std::move(done)](
+                   absl::Status status, Payload) mutable {
+                 if (status.ok() && !clock_sample_)
+                   status = describe_error(
+                       method.name, absl::UnimplementedError("the peer accepts no commands"));
+                 if (!status.ok())
+                   return done(set_call_outcome(status, ErrorOutcome::kNotApplied), {});
+                 start_call_with_deadline(method, body, deadline, timeout, std::move(done));
+               });
+  }
+
+  Instant get_time() const { return loop_.get_time(); }
   bool has_pending_calls() const { return !calls_.empty(); }
 
   void discard_undelivered_requests() {
@@ -126,13 +150,13 @@ class Channel::Connection final : public StreamHandler,
 
   // Returns false if the frame is incomplete or the connection has failed.
   bool dispatch_frame(Bytes& input) {
-    const absl::StatusOr<std::optional<Frame>> result = consume_frame(input);
+    absl::StatusOr<std::optional<Frame>> result = consume_frame(input);
     if (!result.ok()) {
       fail_all_calls(set_message(result.status(),
                                  "malformed reply: " + std::string(result.status().message())));
       return false;
     }
-    const std::optional<Frame>& frame = *result;
+    std::optional<Frame>& frame = *result;
     if (!frame) return false;
     highest_answered_id_ = std::max(highest_answered_id_, frame->request_id);
     switch (frame->kind) {
@@ -140,6 +164,10 @@ class Channel::Connection final : public StreamHandler,
         fail_all_calls("received a request instead of a reply");
         return false;
       case FrameKind::kReply:
+        if (frame->code == kClockReplyCode) {
+          if (const auto time = parse_time(std::exchange(frame->payload.data, {})))
+            clock_sample_ = {*time, loop_.get_time()};
+        }
         if (auto call = take_call(frame->request_id)) call->done(absl::OkStatus(), frame->payload);
         break;
       case FrameKind::kFailure:
@@ -191,6 +219,7 @@ class Channel::Connection final : public StreamHandler,
   // Returns the pending calls in call order, so that even their destruction is deterministic.
   std::vector<PendingCall> close_stream() {
     stream_.reset();
+    clock_sample_.reset();
     failure_timer_.cancel();
     std::vector<RequestId> request_ids;
     request_ids.reserve(calls_.size());
@@ -208,6 +237,7 @@ class Channel::Connection final : public StreamHandler,
   StreamFactory open_stream_;
   std::unique_ptr<Stream> stream_;
   absl::flat_hash_map<RequestId, PendingCall> calls_;
+  std::optional<ClockSample> clock_sample_;  // From the current stream.
   RequestId last_request_id_;
   RequestId highest_answered_id_;
   Timer failure_timer_;  // With a stream: the keepalive interval. Without: kUnknownAddressDelay.
@@ -230,7 +260,15 @@ void Channel::discard_undelivered_requests() { connection_->discard_undelivered_
 
 void Channel::call_raw(const RawMethod& method, Payload request, Duration timeout,
                        RawCompletion done) {
-  connection_->start_call(method, request, timeout, std::move(done));
+  if (!method.has_deadline)
+    return connection_->start_call(method, request, timeout, std::move(done));
+  call_with_deadline(method, request.body, connection_->get_time() + kSilenceTimeout, timeout,
+                     std::move(done));
+}
+
+void Channel::call_with_deadline(const RawMethod& method, Bytes body, Instant deadline,
+                                 Duration timeout, RawCompletion done) {
+  connection_->start_call_with_deadline(method, body, deadline, timeout, std::move(done));
 }
 
 absl::Status Channel::parse_response(const char* method_name, Bytes body,

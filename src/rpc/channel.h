@@ -36,6 +36,7 @@ class Channel {
   // that resumes after a pause does not mistake the pause for its peer's silence.
   static constexpr Duration kKeepaliveInterval = 1s;
   static constexpr int kMaxSilentIntervals = 5;
+  static constexpr Duration kSilenceTimeout = kKeepaliveInterval * kMaxSilentIntervals;
 
   Channel(EventLoop& loop, std::string peer_name, StreamFactory open_stream);
   Channel(const Channel&) = delete;
@@ -53,6 +54,11 @@ class Channel {
   // this call alone fails with kDeadlineExceeded; kNoTimeout starts no timer. A request above
   // kMaxFrameBytes fails with kResourceExhausted.
   void call_raw(const RawMethod& method, Payload request, Duration timeout, RawCompletion done);
+  // The server receives `deadline` on its own clock. Without a recent reading of that, the call
+  // first waits for a keepalive, so later calls may pass it. call_raw() uses this for a method with
+  // a deadline, which is kSilenceTimeout after the call.
+  void call_with_deadline(const RawMethod& method, Bytes body, Instant deadline, Duration timeout,
+                          RawCompletion done);
 
   // Calls done(absl::StatusOr<Response>, Bytes data). `data` is valid during that call.
   template <class Request, class Response, class Function>

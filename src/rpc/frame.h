@@ -18,6 +18,7 @@ inline constexpr uint8_t kFormatVersion = 3;
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 inline constexpr uint16_t kKeepaliveMethodId = 0;
 inline constexpr uint16_t kRouteMethodId = 0xFFFE;  // Its body is a Route. It gets no answer.
+inline constexpr uint16_t kClockReplyCode = 1;      // The reply's data is the server's clock.
 
 // Chosen by the caller. Zero refers to the connection instead of a call.
 using RequestId = StrongInteger<struct RequestIdTag>;
@@ -38,7 +39,7 @@ struct Payload {
 
 enum class FrameKind : uint8_t {
   kRequest = 1,    // `code` is the method's id.
-  kReply = 2,      // `code` is zero.
+  kReply = 2,      // `code` is zero, or kClockReplyCode.
   kFailure = 3,    // A handler's error: `code` is an absl::StatusCode; see serialize_error().
   kRejection = 4,  // As kFailure, but from the RPC layer.
 };

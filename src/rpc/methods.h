@@ -103,10 +103,16 @@ struct RawMethod {
   // A call's timeout starts again while earlier calls are being answered, and no later one has
   // been.
   bool tolerates_queueing = false;
+  bool has_deadline = false;  // See rpc/deadline.h.
 };
 
 template <class Request, class Response>
 struct Method : RawMethod {};
+
+constexpr RawMethod add_deadline(RawMethod method) {
+  method.has_deadline = true;
+  return method;
+}
 
 // clang-format off
 // Host to host. Id 0 is reserved for the channel's keepalive.
@@ -144,6 +150,8 @@ inline constexpr Method<proto::CountConnectionsRequest, proto::CountConnectionsR
 inline constexpr Method<proto::CountConnectionsRequest, proto::DomainReport> kInspectDomain{{178, "inspect domain", kAdministrators}};
 inline constexpr Method<proto::HostUpdateRequest, proto::Empty> kHostUpdateVolume{{160, "update volume", kAdministrators}};
 inline constexpr Method<proto::StoreCopyLimits, proto::StoreCopyActivity> kLimitStoreCopies{{241, "limit store copies", kAdministrators}};
+inline constexpr Method<proto::StoreRequest, proto::Empty> kHostDiscardStore{{202, "discard store", kAdministrators}};
+inline constexpr Method<proto::StoreRequest, proto::Empty> kHostReadmitStore{{203, "readmit store", kAdministrators}};
 // From `remora metadata recover`.
 inline constexpr Method<proto::InventoryRequest, proto::Inventory> kGetInventory{{161, "get inventory", kAdministrators}};
 // From `remora volume salvage`. Like kReadTail, but ignores sender_epoch and promises nothing.
@@ -152,38 +160,38 @@ inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kInspec
 inline constexpr Method<proto::ReadTapRequest, proto::ReadTapResponse> kReadTap{{218, "read tap", kAdministrators}};
 
 // CLI to placement service. An instance that is not the leader fails with kUnavailable.
-inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{{64, "volume create", kHypervisors}};
-inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kDeleteVolume{{65, "volume delete", kHypervisors}};
-inline constexpr Method<proto::AttachVolumeRequest, proto::AttachmentInfo> kAttachVolume{{66, "volume attach", kHypervisors}};
-inline constexpr Method<proto::DetachVolumeRequest, proto::DetachVolumeResponse> kDetachVolume{{67, "volume detach", kHypervisors}};
-inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kPrepareMigration{{68, "volume prepare-migration", kHypervisors}};
-inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kMigrateVolume{{69, "volume migrate", kHypervisors}};
-inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kAbortMigration{{70, "volume abort-migration", kHypervisors}};
+inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{add_deadline({64, "volume create", kHypervisors})};
+inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kDeleteVolume{add_deadline({65, "volume delete", kHypervisors})};
+inline constexpr Method<proto::AttachVolumeRequest, proto::AttachmentInfo> kAttachVolume{add_deadline({66, "volume attach", kHypervisors})};
+inline constexpr Method<proto::DetachVolumeRequest, proto::DetachVolumeResponse> kDetachVolume{add_deadline({67, "volume detach", kHypervisors})};
+inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kPrepareMigration{add_deadline({68, "volume prepare-migration", kHypervisors})};
+inline constexpr Method<proto::MigrateVolumeRequest, proto::AttachmentInfo> kMigrateVolume{add_deadline({69, "volume migrate", kHypervisors})};
+inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kAbortMigration{add_deadline({70, "volume abort-migration", kHypervisors})};
 inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeStatus> kShowVolume{{71, "volume show", kReaders}};
 inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeAttachments> kListAttachments{{177, "list attachments", kReaders}};
-inline constexpr Method<proto::NamedVolumeRequest, proto::VerifyVolumeResponse> kVerifyVolume{{72, "volume verify", kAdministrators}};
-inline constexpr Method<proto::SetHostDrainingRequest, proto::Empty> kSetHostDraining{{73, "host drain", kAdministrators}};
+inline constexpr Method<proto::NamedVolumeRequest, proto::VerifyVolumeResponse> kVerifyVolume{add_deadline({72, "volume verify", kAdministrators})};
+inline constexpr Method<proto::SetHostDrainingRequest, proto::Empty> kSetHostDraining{add_deadline({73, "host drain", kAdministrators})};
 inline constexpr Method<proto::ListHostsRequest, proto::ListHostsResponse> kListHosts{{74, "host list", kReaders}};
 inline constexpr Method<proto::ClusterStatusRequest, proto::ClusterStatus> kGetClusterStatus{{80, "status", kReaders}};
-inline constexpr Method<proto::StartMaintenanceRequest, proto::HostReadiness> kStartMaintenance{{81, "host maintenance", kAdministrators}};
+inline constexpr Method<proto::StartMaintenanceRequest, proto::HostReadiness> kStartMaintenance{add_deadline({81, "host maintenance", kAdministrators})};
 // Ends it at once. Idempotent, so a caller repeats it to wait until the host has caught up.
-inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kEndMaintenance{{82, "host maintenance --end", kAdministrators}};
+inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kEndMaintenance{add_deadline({82, "host maintenance --end", kAdministrators})};
 inline constexpr Method<proto::PlanMaintenanceRequest, proto::MaintenancePlan> kPlanMaintenance{{83, "host plan", kReaders}};
 // Starts the retirement, and completes it if no replica remains. Idempotent.
-inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kRemoveHost{{84, "host remove", kAdministrators}};
+inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kRemoveHost{add_deadline({84, "host remove", kAdministrators})};
 inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> kListVolumes{{152, "volume list", kReaders}};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{{153, "volume resize", kAdministrators}};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{{154, "volume limit", kAdministrators}};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{{155, "volume import", kHypervisors}};
-inline constexpr Method<proto::CopyLimits, proto::CopyLimits> kLimitCopies{{240, "copies limit", kAdministrators}};
-inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeSources> kFindSalvageSources{{217, "volume salvage", kAdministrators}};
-inline constexpr Method<proto::VolumeRecord, proto::Empty> kFinishSalvage{{106, "finish salvage", kAdministrators}};
-inline constexpr Method<proto::NamedHostRequest, proto::Empty> kCheckFence{{107, "host fence", kAdministrators}};
-inline constexpr Method<proto::VolumeSourcesRequest, proto::VolumeSources> kFindVolumeSources{{219, "volume export", kAdministrators}};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kStartRestore{{220, "volume restore", kHypervisors}};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{add_deadline({153, "volume resize", kAdministrators})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{add_deadline({154, "volume limit", kAdministrators})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{add_deadline({155, "volume import", kHypervisors})};
+inline constexpr Method<proto::CopyLimits, proto::CopyLimits> kLimitCopies{add_deadline({240, "copies limit", kAdministrators})};
+inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeSources> kFindSalvageSources{add_deadline({217, "volume salvage", kAdministrators})};
+inline constexpr Method<proto::VolumeRecord, proto::Empty> kFinishSalvage{add_deadline({106, "finish salvage", kAdministrators})};
+inline constexpr Method<proto::NamedHostRequest, proto::Empty> kCheckFence{add_deadline({107, "host fence", kAdministrators})};
+inline constexpr Method<proto::VolumeSourcesRequest, proto::VolumeSources> kFindVolumeSources{add_deadline({219, "volume export", kAdministrators})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kStartRestore{add_deadline({220, "volume restore", kHypervisors})};
 // The placement service forwards these two to the host.
-inline constexpr Method<proto::StoreRequest, proto::Empty> kDiscardStore{{200, "host discard-store", kAdministrators}};
-inline constexpr Method<proto::StoreRequest, proto::Empty> kReadmitStore{{201, "host readmit-store", kAdministrators}};
+inline constexpr Method<proto::StoreRequest, proto::Empty> kDiscardStore{add_deadline({200, "host discard-store", kAdministrators})};
+inline constexpr Method<proto::StoreRequest, proto::Empty> kReadmitStore{add_deadline({201, "host readmit-store", kAdministrators})};
 // Succeeds on the leader, without reading etcd.
 inline constexpr Method<proto::Empty, proto::Empty> kCheckLeader{{120, "check leader", kReaders}};
 

@@ -29,7 +29,8 @@ class Relay {
   void check_leaders();
   void forward_call(uint16_t method_id, Payload request, Responder responder);
 
-  Server server_;
+  EventLoop& loop_;
+  Server server_{loop_};
   std::vector<std::unique_ptr<Channel>> channels_;
   Channel* leader_;
   size_t pending_call_count_ = 0;

@@ -18,7 +18,13 @@ class ServerConnection final : public StreamHandler,
 
   void answer_call(const Frame& frame) {
     --unanswered_call_count_;
-    if (stream_) write_frame(*stream_, frame);
+    if (!stream_) return;
+    if (server_.clock_ == nullptr || frame.payload.count_data_bytes() != 0)
+      return write_frame(*stream_, frame);
+    const Instant now = server_.clock_->get_time();
+    write_frame(
+        *stream_,
+        {frame.kind, kClockReplyCode, frame.request_id, {frame.payload.body, view_time(now)}});
   }
 
   void fail_call(FrameKind kind, RequestId request_id, const absl::Status& error) {
@@ -171,6 +177,7 @@ Server::~Server() {
 
 void Server::add_raw_handler(const RawMethod& method, RawHandler handler) {
   REMORA_CHECK(method.id != kKeepaliveMethodId && !registrations_.contains(method.id));
+  REMORA_CHECK(!method.has_deadline || clock_ != nullptr);
   registrations_.emplace(method.id, Registration{method, std::move(handler)});
 }
 
@@ -204,6 +211,13 @@ void Server::dispatch_request(const Frame& request, const PeerIdentity& peer, Re
         fmt::format("certificate \"{}\" has role {}, which may not call \"{}\"", peer.name,
                     get_role_name(peer.role), method.name)));
     return;
+  }
+  if (method.has_deadline) {
+    const std::optional<Instant> deadline = parse_time(request.payload.data);
+    if (!deadline)
+      return responder.reject(absl::InvalidArgumentError(
+          fmt::format("the \"{}\" request has no deadline", method.name)));
+    if (clock_->get_time() >= *deadline) return responder.reject(make_expired_command_error());
   }
   handler(request.payload, std::move(responder));
 }

@@ -11,6 +11,7 @@
 
 #include "io/event_loop.h"
 #include "io/network.h"
+#include "rpc/deadline.h"
 #include "rpc/frame.h"
 #include "rpc/methods.h"
 #include "rpc/route.h"
@@ -61,8 +62,9 @@ StatusCallback make_status_reply(Responder responder);
 
 // Dispatches the requests of each connection in order, after checking the peer's role. An unknown
 // method fails with kUnimplemented, a wrong role with kPermissionDenied, and an unparsable body
-// with kInvalidArgument. A malformed frame closes its connection; the cause is logged and sent. Raw
-// calls allocate nothing. Handlers may call any method of the server, or destroy it.
+// with kInvalidArgument. An expired request fails with kUnavailable. A malformed frame closes its
+// connection; the cause is logged and sent. Raw calls allocate nothing. Handlers may call any
+// method of the server, or destroy it.
 class Server {
  public:
   using RawHandler = Callback<void(Payload, Responder)>;
@@ -74,6 +76,8 @@ class Server {
   static constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 
   Server() = default;
+  // For methods with a deadline. Each reply without data then carries the clock of `loop`.
+  explicit Server(EventLoop& loop) : clock_(&loop) {}
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   ~Server();
@@ -83,7 +87,8 @@ class Server {
   // Receives the calls of methods that have no handler, whatever the peer's role.
   void set_default_handler(DefaultHandler handler) { default_handler_ = std::move(handler); }
 
-  // Calls handler(const Request&, Responder).
+  // Calls handler(const Request&, Responder), with the request's deadline as a third argument if it
+  // takes one. That is empty if the method has none.
   template <class Request, class Response, class Function>
   void add_handler(const Method<Request, Response>& method, Function handler) {
     add_raw_handler(
@@ -94,7 +99,12 @@ class Server {
                 fmt::format("the request is not a valid {}", request.GetTypeName())));
             return;
           }
-          handler(std::as_const(request), std::move(responder));
+          if constexpr (std::is_invocable_v<Function&, const Request&, Responder,
+                                            std::optional<Instant>>) {
+            handler(std::as_const(request), std::move(responder), parse_time(payload.data));
+          } else {
+            handler(std::as_const(request), std::move(responder));
+          }
         });
   }
 
@@ -121,6 +131,7 @@ class Server {
 
   std::map<uint16_t, Registration> registrations_;
   DefaultHandler default_handler_;
+  EventLoop* clock_ = nullptr;
   EventLoop* loop_ = nullptr;
   Router router_;
   std::list<std::shared_ptr<ServerConnection>> connections_;

@@ -4,12 +4,10 @@ import os
 import signal
 import socket
 
-import nbd
 import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
-from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 
@@ -76,8 +74,7 @@ def test_source_keeps_the_volume_after_a_short_partition(cluster, firewall):
     guest.write()
 
 
-def test_source_keeps_the_volume_after_a_short_pause_of_its_daemon(cluster):
-    """W74: the request for the release has reached the source's host."""
+def test_abort_undoes_a_release_that_a_disconnected_client_has_requested(cluster):
     guest = create_filled_guest(cluster, MIB)
     destination_uri = guest.volume.prepare_migration("host4")
     destination = connect_nbd(destination_uri)
@@ -91,6 +88,6 @@ def test_source_keeps_the_volume_after_a_short_pause_of_its_daemon(cluster):
     finally:
         os.kill(source_process_id, signal.SIGCONT)
     assert connect_nbd(destination_uri).pread(BLOCK_BYTES, 0) == guest.expected[:BLOCK_BYTES]
-    # Under load, the request can expire before the source reads it.
-    with expect_bug("W74", nbd.Error, is_deterministic=False):
-        guest.write()
+    guest.volume.run("abort-migration")
+    guest.check_content()
+    guest.write()

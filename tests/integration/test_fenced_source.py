@@ -1,10 +1,10 @@
-"""A fence includes the right of a migration's source to take its volume back (L53)."""
+"""The fence of a migration's source ends its right to the volume, and spares the destination."""
 
 import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, nullcontext, suppress
+from contextlib import ExitStack, closing, suppress
 
 import nbd
 import pytest
@@ -12,7 +12,6 @@ import pytest
 from tests.integration.test_salvage import kill_hosts
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import create_filled_guest, is_command_complete
-from tests.support.known_bugs import expect_bug
 from tests.support.vhost_user import VhostUserClient
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -59,7 +58,6 @@ def test_fence_detaches_a_source_that_died_before_it_recorded_its_abort(cluster,
 @pytest.mark.parametrize("restarts_source", [False, True])
 def test_fence_of_the_source_spares_a_destination_that_is_not_recorded(cluster, firewall,
                                                                        restarts_source):
-    """W91"""
     guest = create_filled_guest(cluster, MIB)
     guest.connect(guest.volume.prepare_migration("host4"))
     guest.check_content()
@@ -71,8 +69,7 @@ def test_fence_of_the_source_spares_a_destination_that_is_not_recorded(cluster, 
             cluster.kill("host0")
             cluster.restart("host0")
             wait_until(lambda: "claimed epoch 3" in cluster.read_log("host0"))
-        with pytest.raises(CommandError, match="host4"):
-            cluster.run("host fence host0 --force")
+        assert cluster.run("host fence host0 --force")["detached_volumes"] == []
     guest.write()
     assert guest.volume.get_status()["owner"] == "host4"
 
@@ -85,8 +82,20 @@ def test_fence_of_the_source_spares_a_destination_that_counts_as_down(cluster, f
         wait_until(lambda: not cluster.get_host("host4")["is_up"])
         guest.write()
         detached_volumes = cluster.run("host fence host0 --force")["detached_volumes"]
-    with expect_bug("W91"):
-        assert detached_volumes == []
+    assert detached_volumes == []
+    guest.write()
+    guest.check_content()
+
+
+def test_fence_of_the_source_spares_a_guest_that_waits_for_the_release(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    guest.connect(guest.volume.prepare_migration("host4"))
+    cluster.run("dev pause host0")
+    cookie = guest.handle.aio_pwrite(bytes(guest.expected[:4096]), 0)
+    assert cluster.run("host fence host0 --force")["detached_volumes"] == []
+    wait_until(lambda: is_command_complete(guest.handle, cookie))
+    cluster.run("dev resume host0")
+    guest.check_content()
 
 
 @pytest.fixture
@@ -110,20 +119,19 @@ def restarted_guest(cluster, firewall, is_prepared):
 def test_fence_of_the_source_finishes_a_restarted_destinations_switchover(cluster, restarted_guest,
                                                                           is_prepared):
     detached_volumes = cluster.run("host fence host0")["detached_volumes"]
-    with nullcontext() if is_prepared else expect_bug("W94"):
-        assert detached_volumes == []
+    assert detached_volumes == []
     restarted_guest.connect(restarted_guest.uri)
     restarted_guest.check_content()
     restarted_guest.write()
     assert restarted_guest.volume.get_status()["owner"] == "host4"
 
 
-@pytest.mark.parametrize("is_prepared", [True])
+@pytest.mark.parametrize("is_prepared", [True, False])
 def test_restarted_destination_reads_without_its_source(restarted_guest):
+    restarted_guest.volume.wait_for_status(lambda status: status["owner"] == "host4", "the deputy")
     restarted_guest.connect(restarted_guest.uri)
     cookie = restarted_guest.handle.aio_pread(nbd.Buffer(4096), 0)
-    with expect_bug("G80", TimeoutError):
-        wait_until(lambda: is_command_complete(restarted_guest.handle, cookie), timeout_s=8)
+    wait_until(lambda: is_command_complete(restarted_guest.handle, cookie))
 
 
 def test_fence_does_not_take_the_sources_writes_for_the_destinations(cluster, firewall):

@@ -4,7 +4,6 @@ import pytest
 
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
-from tests.support.known_bugs import expect_bug
 from tests.support.vhost_user import VhostUserClient
 
 
@@ -46,11 +45,17 @@ def test_migration_after_an_abandoned_preparation_needs_no_etcd(cluster):
     guest.check_content()
 
 
-def test_second_unprepared_migration_needs_no_etcd(cluster):
-    """P5"""
-    volume = create_filled_guest(cluster, MIB).volume
-    first_host, second_host = volume.get_remote_hosts()
+def test_second_unprepared_migration_waits_for_etcd_while_its_source_serves(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    first_host, second_host = guest.volume.get_remote_hosts()
     cluster.run("dev pause etcd")
-    volume.migrate(first_host)
-    with expect_bug("P5", CommandError):
-        volume.migrate(second_host)
+    guest.connect(guest.volume.migrate(first_host))
+    with pytest.raises(CommandError):
+        guest.volume.migrate(second_host)
+    guest.write()
+    cluster.run("dev resume etcd")
+    cluster.wait_for_leader()
+    guest.volume.wait_for_status(lambda status: status["owner"] == first_host, "the record")
+    guest.write()
+    guest.connect(guest.volume.migrate(second_host))
+    guest.check_content()

@@ -1,16 +1,11 @@
 #pragma once
 
-#include "placement/commands/ownership_calls.h"
+#include "placement/commands/owner_removal.h"
 #include "placement/commands/ownership_table.h"
 #include "placement/control/reconciler.h"
 #include "proto/attachments.pb.h"
 
 namespace remora::placement {
-
-// Asks the host of an internal attachment to end it, and calls `done` whatever the outcome. Does
-// nothing unless `record` has an internal attachment on a host that is up.
-void end_internal_attachment(Context context, const proto::VolumeRecord& record,
-                             Callback<void()> done);
 
 // Attach and detach. The hosts check and execute them. `done` may run inside the call.
 class AttachmentCommands {
@@ -31,19 +26,10 @@ class AttachmentCommands {
  private:
   void attach_on_host(const VersionedVolume& volume, const proto::AttachVolumeRequest& request,
                       CommandDeadline deadline, AttachmentCallback done);
-  void fence_destination(const proto::VolumeRecord& record, CommandDeadline deadline,
-                         DetachCallback done);
   void detach_with_retries(const proto::VolumeRecord& record, OwnershipAction action,
                            CommandDeadline deadline, DetachCallback done);
   void attempt_detach(const proto::VolumeRecord& record, OwnershipAction action,
                       CommandDeadline deadline, DetachCallback done);
-  // `host` is null if no member can fence.
-  void fence_from_host(const HostView* host, const proto::VolumeRecord& record,
-                       CommandDeadline deadline, DetachCallback done);
-  void fence_unless_switched(const proto::VolumeRecord& record, OwnershipAction action,
-                             CommandDeadline deadline, DetachCallback done);
-  void fence_predecessor(const proto::DetachVolumeRequest& request, const CommandLimits& limits,
-                         DetachCallback done);
   void fence_owner(const proto::VolumeRecord& record, CommandDeadline deadline,
                    DetachCallback done);
 

@@ -31,7 +31,7 @@ CopyLimiter::CopyLimiter(Context context, Reconciler& reconciler)
   });
 }
 
-void CopyLimiter::limit_copies(const proto::CopyLimits& request,
+void CopyLimiter::limit_copies(const proto::CopyLimits& request, const CommandLimits& limits,
                                ResultCallback<proto::CopyLimits> done) {
   for (const uint64_t rate : {request.host_bytes_per_second(), request.domain_bytes_per_second()}) {
     if (rate == 0 || rate >= kMinBytesPerSecond) continue;
@@ -40,21 +40,22 @@ void CopyLimiter::limit_copies(const proto::CopyLimits& request,
                     "`remora copies pause` stops all other copies",
                     rate)));
   }
-  cache_.read(metadata::kCopyLimitsKey, [this, request,
+  cache_.read(metadata::kCopyLimitsKey, [this, request, limits,
                                          done = std::move(done)](const auto& current) mutable {
     if (!current.ok() && !absl::IsNotFound(current.status())) return done(current.status());
     auto next = current.value_or(metadata::Versioned<proto::CopyLimits>());
     next.record.MergeFrom(request);
-    auto finish_swap = [this, request, next](const TransactionResult& result,
-                                             ResultCallback<proto::CopyLimits> done) {
-      if (!result.is_applied) return limit_copies(request, std::move(done));
+    auto finish_swap = [this, request, limits, next](const TransactionResult& result,
+                                                     ResultCallback<proto::CopyLimits> done) {
+      if (!result.is_applied) return limit_copies(request, limits, std::move(done));
       cache_.merge(metadata::kCopyLimitsKey, {next.record, result.revision});
       done(next.record);
     };
-    context_.store.execute(
+    context_.tokens.execute_transaction(
+        limits.deadline,
         {.conditions = {{metadata::kCopyLimitsKey, next.revision}},
          .puts = {{metadata::kCopyLimitsKey, metadata::encode_value(next.record)}}},
-        lifetime_.guard(report_unknown_outcome(on_success(std::move(done), finish_swap))));
+        report_unknown_outcome(on_success(std::move(done), finish_swap)));
   });
 }
 

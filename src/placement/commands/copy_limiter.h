@@ -1,5 +1,6 @@
 #pragma once
 
+#include "placement/commands/command_limits.h"
 #include "placement/control/reconciler.h"
 
 namespace remora::placement {
@@ -15,7 +16,8 @@ class CopyLimiter {
   CopyLimiter(Context context, Reconciler& reconciler);
 
   // Passes the resulting limits to `done`, which may run inside the call.
-  void limit_copies(const proto::CopyLimits& request, ResultCallback<proto::CopyLimits> done);
+  void limit_copies(const proto::CopyLimits& request, const CommandLimits& limits,
+                    ResultCallback<proto::CopyLimits> done);
 
  private:
   void apply_limits(const proto::CopyLimits& limits);

@@ -8,6 +8,7 @@
 #include "placement/health/volume_reasons.h"
 #include "placement/state/continuation.h"
 #include "proto/recovery.pb.h"
+#include "replication/record/record_changes.h"
 
 namespace remora::placement {
 namespace {
@@ -89,15 +90,14 @@ void HostCommands::read_policy(const std::string& host, ResultCallback<Versioned
 void HostCommands::execute_if_unchanged(const std::string& host, Revision revision,
                                         CommandDeadline deadline, Transaction transaction,
                                         ResultCallback<Revision> done) {
-  if (absl::Status status = deadline.check(); !status.ok()) return done(status);
   transaction.conditions.push_back({metadata::get_host_policy_key(host), revision});
   const auto check_result = [host](const TransactionResult& result, ResultCallback<Revision> done) {
     if (result.is_applied) return done(result.revision);
     done(absl::UnavailableError(fmt::format("another command has changed host '{}'", host)));
   };
-  context_.store.execute(
-      std::move(transaction),
-      lifetime_.guard(report_unknown_outcome(on_success(std::move(done), check_result))));
+  context_.tokens.execute_transaction(
+      deadline, std::move(transaction),
+      report_unknown_outcome(on_success(std::move(done), check_result)));
 }
 
 void HostCommands::remove_host(const proto::NamedHostRequest& request, const CommandLimits& limits,
@@ -250,7 +250,8 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   status.set_replica_count(progress_.count_replicas(host));
   if (host.is_draining) *status.mutable_drain() = progress_.describe_drain(host);
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
-    if (has_guest(*record) && record->attachment().host() == host.name) {
+    if (has_guest(*record) && record->attachment().host() == host.name &&
+        !is_host_being_fenced(*record, host.name)) {
       status.add_attached_volumes(record->name());
     } else if (may_be_used_on(*record, context_.catalog.get_destination(*record), host.name)) {
       status.add_unsettled_volumes(record->name());
@@ -264,6 +265,12 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   for (const auto& [volume, record] : context_.catalog.get_volumes_migrated_from(host.name)) {
     if (!may_be_used_on(*record, context_.catalog.get_destination(*record), host.name))
       status.add_unsettled_volumes(record->name());
+  }
+  for (const std::string& name : context_.arrivals.list_volumes(host.name)) {
+    if (context_.catalog.find_volume(name) != nullptr &&
+        std::ranges::count(status.attached_volumes(), name) == 0 &&
+        std::ranges::count(status.unsettled_volumes(), name) == 0)
+      status.add_unsettled_volumes(name);
   }
   std::ranges::sort(*status.mutable_attached_volumes());
   return status;

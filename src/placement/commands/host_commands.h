@@ -28,11 +28,13 @@ class HostCommands {
                     ResultCallback<proto::Empty> done);
   void remove_host(const proto::NamedHostRequest& request, const CommandLimits& limits,
                    ResultCallback<proto::HostReadiness> done);
-  void discard_store(const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
-    forward_request(rpc::kDiscardStore, request, std::move(done));
+  void discard_store(const proto::StoreRequest& request, const CommandLimits& limits,
+                     ResultCallback<proto::Empty> done) {
+    forward_request(rpc::kHostDiscardStore, request, limits, std::move(done));
   }
-  void readmit_store(const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
-    forward_request(rpc::kReadmitStore, request, std::move(done));
+  void readmit_store(const proto::StoreRequest& request, const CommandLimits& limits,
+                     ResultCallback<proto::Empty> done) {
+    forward_request(rpc::kHostReadmitStore, request, limits, std::move(done));
   }
   void rank_volumes(const proto::RankVolumesRequest& request,
                     ResultCallback<proto::VolumeRanking> done) {
@@ -49,9 +51,10 @@ class HostCommands {
   static constexpr Duration kStoreCommandTimeout = 60s;
 
   void forward_request(const rpc::Method<proto::StoreRequest, proto::Empty>& method,
-                       const proto::StoreRequest& request, ResultCallback<proto::Empty> done) {
-    auto call_host = [this, method, request, deadline = CommandDeadline(context_.loop)](
-                         const HostView* host, auto done) {
+                       const proto::StoreRequest& request, const CommandLimits& limits,
+                       ResultCallback<proto::Empty> done) {
+    auto call_host = [this, method, request, deadline = limits.deadline](const HostView* host,
+                                                                         auto done) {
       proto::StoreRequest forwarded = request;
       *forwarded.mutable_deadline() = context_.monitor.convert_deadline(host->name, deadline);
       context_.monitor.call_host(host->name, method, forwarded, kStoreCommandTimeout,

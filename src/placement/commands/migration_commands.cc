@@ -80,23 +80,25 @@ void MigrationCommands::migrate_from_cache(OwnershipCommand command,
       command == OwnershipCommand::kPrepare &&
       (!destination.empty() || !context_.hosts.get_host(request.host()).is_up);
   if (!is_plausible || needs_refresh)
-    return read_and_migrate(command, request, limits, std::move(done));
+    return read_and_migrate(command, request, limits, Attempt::kFirst, std::move(done));
   migrate_with_record(
-      command, request, record, limits,
+      command, request, record, limits, Attempt::kFirst,
       [this, command, request, limits, done = std::move(done)](auto result) mutable {
         if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
           return done(std::move(result));
         }
-        read_and_migrate(command, request, limits, report_unknown_outcome(std::move(done)));
+        read_and_migrate(command, request, limits, Attempt::kRetry,
+                         report_unknown_outcome(std::move(done)));
       });
 }
 
 void MigrationCommands::read_and_migrate(OwnershipCommand command,
                                          const proto::MigrateVolumeRequest& request,
-                                         const CommandLimits& limits, AttachmentCallback done) {
-  auto migrate = [this, command, request, limits](const VersionedVolume& volume,
-                                                  AttachmentCallback done) {
-    migrate_with_record(command, request, volume.record, limits, std::move(done));
+                                         const CommandLimits& limits, Attempt attempt,
+                                         AttachmentCallback done) {
+  auto migrate = [this, command, request, limits, attempt](const VersionedVolume& volume,
+                                                           AttachmentCallback done) {
+    migrate_with_record(command, request, volume.record, limits, attempt, std::move(done));
   };
   auto read_volume = [this, request, migrate](const HostView* /*host*/, AttachmentCallback done) {
     read_current_volume(context_, request.name(), on_success(std::move(done), migrate));
@@ -107,7 +109,7 @@ void MigrationCommands::read_and_migrate(OwnershipCommand command,
 void MigrationCommands::migrate_with_record(OwnershipCommand command,
                                             const proto::MigrateVolumeRequest& request,
                                             proto::VolumeRecord record, const CommandLimits& limits,
-                                            AttachmentCallback done) {
+                                            Attempt attempt, AttachmentCallback done) {
   if (absl::Status status = limits.check_permission(record); !status.ok()) return done(status);
   const auto action = choose_action(command, record);
   if (!action.ok()) return done(action.status());
@@ -118,9 +120,11 @@ void MigrationCommands::migrate_with_record(OwnershipCommand command,
   } else if (record.attachment().has_vm()) {
     record.mutable_attachment()->mutable_vm()->clear_is_incoming();  // The destination inherits it.
   }
-  auto call = [this, action = *action, record, host = request.host(), deadline = limits.deadline,
+  auto call = [this, action = *action, attempt, record, host = request.host(),
+               deadline = limits.deadline,
                done = std::move(done)](const absl::Status& status) mutable {
-    status.ok() ? call_destination(action, record, host, deadline, std::move(done)) : done(status);
+    status.ok() ? call_destination(action, record, host, deadline, attempt, std::move(done))
+                : done(status);
   };
   if (*action != kPrepareDestination || has_guest_on(record, request.host()))
     return call(absl::OkStatus());
@@ -129,7 +133,7 @@ void MigrationCommands::migrate_with_record(OwnershipCommand command,
 
 void MigrationCommands::call_destination(OwnershipAction action, const proto::VolumeRecord& record,
                                          const std::string& host, CommandDeadline deadline,
-                                         AttachmentCallback done) {
+                                         Attempt attempt, AttachmentCallback done) {
   const bool is_abort = action == kReturnToSource;
   const HostView& view = context_.hosts.get_host(host);
   if (absl::Status status = check_maintenance(view, record, is_abort); !status.ok()) {
@@ -159,7 +163,13 @@ void MigrationCommands::call_destination(OwnershipAction action, const proto::Vo
   request.set_is_abort(is_abort);
   const auto& method =
       action == kPrepareDestination ? rpc::kHostPrepareMigration : rpc::kHostSwitchOver;
-  request_ownership(context_, host, method, request, record, deadline, kHandoverTimeout,
+  // A switchover's pause does not include etcd. A destination that has to claim the volume from a
+  // failed source refuses the first attempt.
+  const bool needs_token =
+      action != kSwitchOver ||
+      (attempt == Attempt::kRetry && record.successor().attachment().host() == host);
+  request_ownership(context_, host, method, request, record, deadline,
+                    needs_token ? TokenUse::kRequired : TokenUse::kOmitted, kHandoverTimeout,
                     std::move(done));
 }
 
@@ -187,6 +197,7 @@ void MigrationCommands::run_abort_action(const absl::StatusOr<OwnershipAction>& 
   if (*action == kNone) return done(proto::Empty());
   if (*action == kCancelPreparation) return cancel_preparation(record, deadline, std::move(done));
   call_destination(*action, record, record.predecessor().attachment().host(), deadline,
+                   Attempt::kFirst,
                    on_success(std::move(done), [](const proto::AttachmentInfo& /*info*/,
                                                   EmptyCallback done) { done(proto::Empty()); }));
 }

@@ -21,15 +21,18 @@ class MigrationCommands {
                        EmptyCallback done);
 
  private:
+  enum class Attempt : uint8_t { kFirst, kRetry };
+
   void migrate_from_cache(OwnershipCommand command, const proto::MigrateVolumeRequest& request,
                           const CommandLimits& limits, AttachmentCallback done);
   void read_and_migrate(OwnershipCommand command, const proto::MigrateVolumeRequest& request,
-                        const CommandLimits& limits, AttachmentCallback done);
+                        const CommandLimits& limits, Attempt attempt, AttachmentCallback done);
   void migrate_with_record(OwnershipCommand command, const proto::MigrateVolumeRequest& request,
-                           proto::VolumeRecord record, const CommandLimits& limits,
+                           proto::VolumeRecord record, const CommandLimits& limits, Attempt attempt,
                            AttachmentCallback done);
   void call_destination(OwnershipAction action, const proto::VolumeRecord& record,
-                        const std::string& host, CommandDeadline deadline, AttachmentCallback done);
+                        const std::string& host, CommandDeadline deadline, Attempt attempt,
+                        AttachmentCallback done);
   void run_abort_action(const absl::StatusOr<OwnershipAction>& action,
                         const proto::VolumeRecord& record, CommandDeadline deadline,
                         EmptyCallback done);

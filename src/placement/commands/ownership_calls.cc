@@ -28,7 +28,11 @@ void read_current_volume(Context context, const std::string& name,
           context.catalog.read_volume(id, std::move(done));
         });
   };
-  context.catalog.read_volume(name, on_success(std::move(done), await_switchover));
+  context.tokens.await_revocations([context, name, await_switchover,
+                                    done = std::move(done)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
+    context.catalog.read_volume(name, on_success(std::move(done), await_switchover));
+  });
 }
 
 void read_permitted_volume(Context context, const std::string& name, const CommandLimits& limits,
@@ -40,16 +44,16 @@ void read_permitted_volume(Context context, const std::string& name, const Comma
   read_current_volume(context, name, on_success(std::move(done), check_permission));
 }
 
-void find_member_report(Context context, const proto::VolumeRecord& record,
-                        const std::function<bool(const proto::ReplicaReport&)>& predicate,
-                        Callback<void(bool)> done) {
+void find_commit_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
+                       Callback<void(bool)> done) {
   const auto has_match = std::make_shared<bool>();
   const auto inspect_member = [&](const proto::Member& member, const auto& finish) {
     proto::InspectReplicaRequest request;
     *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), member);
     context.monitor.call_host(member.host(), rpc::kInspectReplica, request, kOptionalCallTimeout,
-                              [has_match, predicate, finish](const auto& response) {
-                                *has_match |= response.ok() && predicate(response->report());
+                              [has_match, sequence, finish](const auto& response) {
+                                *has_match |=
+                                    response.ok() && response->report().commit_point() > sequence;
                                 finish();
                               });
   };
@@ -57,21 +61,12 @@ void find_member_report(Context context, const proto::VolumeRecord& record,
                   [has_match, done = std::move(done)]() mutable { done(*has_match); });
 }
 
-void find_commit_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
-                       Callback<void(bool)> done) {
-  find_member_report(
-      context, record,
-      [sequence](const proto::ReplicaReport& report) { return report.commit_point() > sequence; },
-      std::move(done));
-}
-
 void call_cancel(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
                  EmptyCallback done) {
   const std::string& host = record.attachment().host();
-  context.monitor.call_host(
-      host, rpc::kHostCancelMigration,
-      bind_request(context, host, proto::HostCancelRequest(), record, deadline), kHandoverTimeout,
-      std::move(done));
+  call_with_token(context, host, rpc::kHostCancelMigration,
+                  bind_request(context, host, proto::HostCancelRequest(), record, deadline),
+                  deadline, kHandoverTimeout, std::move(done));
 }
 
 }  // namespace remora::placement

@@ -1,8 +1,6 @@
 // The reads and host calls that the commands which change a volume's owner share.
 #pragma once
 
-#include <functional>
-
 #include "placement/commands/command_limits.h"
 #include "placement/control/context.h"
 #include "proto/admin.pb.h"
@@ -16,8 +14,9 @@ inline constexpr Duration kHandoverTimeout = 15s;
 // For calls whose failure the command can tolerate.
 inline constexpr Duration kOptionalCallTimeout = 1s;
 
-// Reads a volume's record for a command. A destination answers a migration before it updates the
-// record, so if the record has a successor, this first waits for any switchover that has begun.
+// Reads a volume's record for a command, once no failed command can change it any more. A
+// destination answers a migration before it updates the record, so if the record has a successor,
+// this also waits for any switchover that has begun.
 void read_current_volume(Context context, const std::string& name,
                          ResultCallback<VersionedVolume> done);
 
@@ -50,24 +49,37 @@ Request bind_request(Context context, const std::string& host, Request request,
   return request;
 }
 
+template <class Request, class Response>
+void call_with_token(Context context, const std::string& host,
+                     const rpc::Method<Request, Response>& method, Request request,
+                     CommandDeadline deadline, Duration timeout,
+                     std::type_identity_t<ResultCallback<Response>> done) {
+  auto send = [=](const proto::CommandToken& token, ResultCallback<Response> reply) mutable {
+    *request.mutable_token() = token;
+    context.monitor.call_host(host, method, request, timeout, std::move(reply));
+  };
+  context.tokens.call_with_token(deadline, std::move(send), std::move(done));
+}
+
+// A token costs a write to etcd. Without one, a host fails with kAborted instead of a swap.
+enum class TokenUse : uint8_t { kRequired, kOmitted };
+
 // The client repeats an unavailable command, which is then decided from the new record.
 template <class Request>
 void request_ownership(Context context, const std::string& host,
                        const rpc::Method<Request, proto::AttachmentInfo>& method, Request request,
                        const proto::VolumeRecord& observed_record, CommandDeadline deadline,
-                       Duration timeout, ResultCallback<proto::AttachmentInfo> done) {
-  context.monitor.call_host(
-      host, method, bind_request(context, host, std::move(request), observed_record, deadline),
-      timeout, [done = std::move(done)](auto result) mutable {
-        if (!absl::IsAborted(result.status())) return done(std::move(result));
-        done(absl::UnavailableError(result.status().message()));
-      });
+                       TokenUse token_use, Duration timeout,
+                       ResultCallback<proto::AttachmentInfo> done) {
+  request = bind_request(context, host, std::move(request), observed_record, deadline);
+  auto reply = [done = std::move(done)](auto result) mutable {
+    if (!absl::IsAborted(result.status())) return done(std::move(result));
+    done(absl::UnavailableError(result.status().message()));
+  };
+  if (token_use == TokenUse::kOmitted)
+    return context.monitor.call_host(host, method, request, timeout, std::move(reply));
+  call_with_token(context, host, method, std::move(request), deadline, timeout, std::move(reply));
 }
-
-// `done` receives true if a member answers with a report that satisfies `predicate`.
-void find_member_report(Context context, const proto::VolumeRecord& record,
-                        const std::function<bool(const proto::ReplicaReport&)>& predicate,
-                        Callback<void(bool)> done);
 
 // `done` receives true if a member answers with a commit point above `sequence`.
 void find_commit_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,

@@ -74,14 +74,18 @@ absl::Status check_no_running_vm(const proto::VolumeRecord& record) {
 absl::StatusOr<OwnershipAction> choose_fence_beside_guest(const proto::VolumeRecord& record,
                                                           const std::string& host) {
   if (has_running_takeover(record) || std::ranges::count(record.unfenced_hosts(), host) != 0) {
-    return absl::FailedPreconditionError(fmt::format(
-        "host '{}' may use volume '{}' until host '{}' has taken it over; repeat the command then",
-        host, record.name(), metadata::get_owner(record).host()));
+    return make_unfenced_error(record, host);
   }
   return record.successor().attachment().host() == host ? kCancelPreparation : kReleaseOrFence;
 }
 
 }  // namespace
+
+absl::Status make_unfenced_error(const proto::VolumeRecord& record, const std::string& host) {
+  return absl::FailedPreconditionError(fmt::format(
+      "host '{}' may use volume '{}' until host '{}' has taken it over; repeat the command then",
+      host, record.name(), metadata::get_owner(record).host()));
+}
 
 bool is_detached_from_guests(const proto::VolumeRecord& record) {
   return get_decision_row(record) == DecisionRow::kDetached;

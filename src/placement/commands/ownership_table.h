@@ -46,6 +46,8 @@ bool has_guest_on(const proto::VolumeRecord& record, const std::string& host);
 bool may_be_used_on(const proto::VolumeRecord& record, const std::string& destination,
                     const std::string& host);
 
+absl::Status make_unfenced_error(const proto::VolumeRecord& record, const std::string& host);
+
 // Fails with kNotFound unless `expected_id` is zero or the id in `record`.
 absl::Status check_volume_id(const proto::VolumeRecord& record, uint64_t expected_id);
 absl::Status check_attach(const proto::AttachVolumeRequest& request, const HostView& host,

@@ -17,6 +17,7 @@
 #include "placement/health/volume_health.h"
 #include "placement/planning/initial_members.h"
 #include "placement/state/continuation.h"
+#include "replication/record/record_changes.h"
 
 namespace remora::placement {
 namespace {
@@ -172,7 +173,8 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
         if (record.has_missing_proof() && !deletion.is_forced) {
           return done(metadata::check_record_is_proven(record));
         }
-        if (has_guest(record) && !deletion.is_forced) {
+        if (has_guest(record) && !is_host_being_fenced(record, record.attachment().host()) &&
+            !deletion.is_forced) {
           return done(absl::FailedPreconditionError(fmt::format(
               "volume '{}' is attached to host '{}'; detach it first, or pass --force if "
               "its takeover cannot finish",
@@ -206,7 +208,8 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
 // A takeover changes the record before it serves, which fails the transaction.
 void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion deletion,
                                       EmptyCallback done) {
-  if (absl::Status status = deletion.deadline.check(); !status.ok()) return done(status);
+  const CommandDeadline deadline = deletion.deadline;
+  if (absl::Status status = deadline.check(); !status.ok()) return done(status);
   Transaction transaction = metadata::make_volume_transaction(volume, nullptr);
   transaction.puts.push_back({.key = metadata::kLastDeletionKey});
   transaction.puts.push_back(
@@ -216,7 +219,7 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
     if (result.ok() && result->is_applied) return confirm_deletion(deletion, std::move(done));
     attempt_deletion(id, deletion, std::move(done));
   };
-  context_.store.execute(std::move(transaction), lifetime_.guard(std::move(handle_result)));
+  context_.tokens.execute_transaction(deadline, std::move(transaction), std::move(handle_result));
 }
 
 void VolumeCommands::confirm_deletion(const Deletion& deletion, EmptyCallback done) {

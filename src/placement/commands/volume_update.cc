@@ -49,7 +49,10 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (next.limits_version() != initial_limits_version_) needs_new_limits_version_ = false;
     if (status.ok()) status = metadata::apply_update(next, update_);
     if (!status.ok()) return done_(status);
-    if (!needs_new_limits_version_ &&
+    // The owner may not have learned the outcome of an earlier command's swap yet.
+    const bool needs_owner =
+        !has_owner_confirmed_ && get_ownership_state(next) == OwnershipState::kGuestOwner;
+    if (!needs_new_limits_version_ && !needs_owner &&
         next.SerializeAsString() == volume.record.SerializeAsString()) {
       return confirm_change(context_, lifetime_, volume, ChangeKind::kSettings,
                             [self = shared_from_this(),
@@ -68,12 +71,12 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     // The internal attachment that follows passes the record to the replicas. The swap token stays,
     // because the last owner may still be resolving its detach.
     next.set_needs_repair(next.opened_epoch() != 0);
-    context_.store.execute(metadata::make_volume_transaction(volume, &next),
-                           lifetime_.guard([self = shared_from_this()](const auto& result) {
-                             self->handle_attempt(result.ok() && !result->is_applied
-                                                      ? make_conflict_error()
-                                                      : result.status());
-                           }));
+    context_.tokens.execute_transaction(
+        limits_.deadline, metadata::make_volume_transaction(volume, &next),
+        [self = shared_from_this()](const auto& result) {
+          self->handle_attempt(result.ok() && !result->is_applied ? make_conflict_error()
+                                                                  : result.status());
+        });
   }
 
   void call_owner(const proto::VolumeRecord& record) {
@@ -83,9 +86,12 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     *request.mutable_deadline() =
         context_.monitor.convert_deadline(record.attachment().host(), limits_.deadline);
     request.set_observed_limits_version(record.limits_version());
-    context_.monitor.call_host(
-        record.attachment().host(), rpc::kHostUpdateVolume, request, kOwnerTimeout,
-        [self = shared_from_this()](const auto& result) { self->handle_attempt(result.status()); });
+    call_with_token(context_, record.attachment().host(), rpc::kHostUpdateVolume, request,
+                    limits_.deadline, kOwnerTimeout,
+                    [self = shared_from_this()](const auto& result) {
+                      self->has_owner_confirmed_ = result.ok();
+                      self->handle_attempt(result.status());
+                    });
   }
 
   void handle_attempt(const absl::Status& status) {
@@ -103,6 +109,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   // request.
   bool needs_new_limits_version_;
   uint64_t initial_limits_version_ = 0;
+  bool has_owner_confirmed_ = false;
   int attempt_count_ = 0;
   absl::Status last_failure_;
 };

@@ -7,6 +7,7 @@
 #include "metadata/event_recorder.h"
 #include "placement/planning/volume_layout.h"
 #include "placement/state/arrival_tracker.h"
+#include "placement/state/command_tokens.h"
 #include "placement/state/host_monitor.h"
 #include "placement/state/host_table.h"
 #include "placement/state/volume_catalog.h"
@@ -23,6 +24,7 @@ struct Context {
   VolumeCatalog& catalog;
   metadata::EventRecorder& events;
   ArrivalTracker& arrivals;
+  CommandTokens& tokens;
 
   // Returns null if the volume is detached, or its owner's last report lacks it.
   const proto::OwnedVolumeReport* find_owner_report(const proto::VolumeRecord& record) const {

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "metadata/unproven_records.h"
 #include "placement/control/volume_condition.h"
+#include "replication/record/record_changes.h"
 
 namespace remora::placement {
 namespace {
@@ -70,8 +71,13 @@ bool lacks_replica(const MemberView& member) {
 
 // Only an owner knows which members are complete, and can fill or replace one. So this holds
 // whatever the record lists. The guest's host takes the volume back when it returns.
-bool needs_deputy(const HostView& guest_host) {
-  return !guest_host.is_up && (guest_host.is_absent || guest_host.is_retiring);
+// A destination may lack the proof of a release, which only a takeover can find.
+bool needs_deputy(Context context, const proto::VolumeRecord& record, const HostView& guest_host) {
+  if (is_host_being_fenced(record, guest_host.name)) return true;
+  const bool has_destination =
+      context.hosts.get_host(context.catalog.get_destination(record)).is_up;
+  return !guest_host.is_up && (guest_host.is_absent || guest_host.is_retiring ||
+                               (has_destination && !guest_host.is_awaiting_poll));
 }
 
 bool must_move_deputy(const proto::VolumeRecord& record, const HostTable& hosts) {
@@ -164,7 +170,7 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   if (record.has_attachment() && !context_.hosts.get_host(owner).is_up) {
     wait_reason_ = describe_down_owner(owner);
     const HostView& guest_host = context_.hosts.get_host(record.attachment().host());
-    if (may_attach && (!has_guest(record) || needs_deputy(guest_host)) &&
+    if (may_attach && (!has_guest(record) || needs_deputy(context_, record, guest_host)) &&
         pacer_.request_slot(id_)) {
       attach_internally(volume);
     }
@@ -172,8 +178,9 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   }
   const HostView* down_host = find_down_guest_host(context_, record);
   const bool is_successor_absent =
-      !record.has_deputy() && down_host != nullptr && needs_deputy(*down_host);
-  if (may_attach && (is_successor_absent || must_move_deputy(record, context_.hosts))) {
+      !record.has_deputy() && down_host != nullptr && needs_deputy(context_, record, *down_host);
+  if (may_attach && (is_successor_absent || needs_fence_deputy(record) ||
+                     must_move_deputy(record, context_.hosts))) {
     attach_internally(volume);
     return {};
   }

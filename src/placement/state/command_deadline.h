@@ -14,14 +14,15 @@ namespace remora::placement {
 
 // How long a client waits for a silent service, less 10% for clock rates that differ.
 inline constexpr Duration kClientTimeout =
-    rpc::Channel::kKeepaliveInterval * rpc::Channel::kMaxSilentIntervals * 9 / 10;
+    rpc::Channel::kSilenceTimeout * rpc::kMinClockRatePercent / 100;
 
 // A host's clock, as its last report showed it.
 struct HostClock {
   // Returns a reading that the host's clock reaches no later than `time` on this one.
   proto::HostTime convert_time(Instant time) const {
     proto::HostTime converted = reading;
-    converted.set_clock_ns(reading.clock_ns() + ((time - receive_time) * 9 / 10).count());
+    const rpc::ClockSample sample{Instant(Duration(reading.clock_ns())), receive_time};
+    converted.set_clock_ns(sample.convert_time(time).time_since_epoch().count());
     return converted;
   }
 
@@ -39,18 +40,18 @@ class CommandDeadline {
   explicit CommandDeadline(EventLoop& loop)
       : loop_(&loop), time_(loop.get_time() + kClientTimeout) {}
   // `responders` outlives this object.
-  CommandDeadline(EventLoop& loop, const CommandResponders& responders, uint64_t command_id)
+  CommandDeadline(EventLoop& loop, Instant client_deadline, const CommandResponders& responders,
+                  uint64_t command_id)
       : loop_(&loop),
-        time_(loop.get_time() + kClientTimeout),
+        time_(std::min(client_deadline, loop.get_time() + kClientTimeout)),
         responders_(&responders),
         command_id_(command_id) {}
 
   // A connection that is accepted after a pause can deliver an old request together with its close.
   Instant get_time() const { return is_client_disconnected() ? time_ - 2 * kClientTimeout : time_; }
+  uint64_t get_command_id() const { return command_id_; }
   absl::Status check() const {
-    return loop_->get_time() < get_time()
-               ? absl::OkStatus()
-               : absl::UnavailableError("the command expired before it began");
+    return loop_->get_time() < get_time() ? absl::OkStatus() : rpc::make_expired_command_error();
   }
 
  private:

@@ -68,9 +68,9 @@ void Attachment::handle_disconnection() {
 
 void Attachment::handle_guest_event(GuestEvent event) { dispatch_event(event); }
 
-void Attachment::start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind,
-                                Instant deadline) {
-  dispatch_event(TakeoverCommand{volume, kind, deadline});
+void Attachment::start_takeover(const metadata::VersionedVolume& volume, const Claim& claim,
+                                const CommandContext& command) {
+  dispatch_event(TakeoverCommand{volume, claim, command});
 }
 
 void Attachment::start_preparation(const proto::VolumeRecord& record,
@@ -242,7 +242,7 @@ void Attachment::create_owner(const metadata::VersionedVolume& volume) {
 
 void Attachment::execute_effect(const StartTakeover& effect) {
   create_owner(effect.volume);
-  owner_->start_takeover(effect.kind, effect.deadline);
+  owner_->start_takeover(effect.claim, effect.command);
 }
 
 void Attachment::execute_effect(const OpenReservedEpoch& effect) {

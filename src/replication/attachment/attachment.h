@@ -53,8 +53,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void retry_waiting_writes();
 
   // These two start a new or ended attachment. A nonzero `store_id` receives a local replica.
-  void start_takeover(const metadata::VersionedVolume& volume, ClaimKind kind,
-                      Instant deadline = Instant::max());
+  void start_takeover(const metadata::VersionedVolume& volume, const Claim& claim,
+                      const CommandContext& command);
   void start_preparation(const proto::VolumeRecord& record,
                          const proto::HostMigrationRequest& command, StoreId store_id);
   // Takes the volume from the owner of the command's record, without etcd. The attachment must be

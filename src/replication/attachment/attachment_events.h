@@ -11,6 +11,7 @@
 #include "proto/host_control.pb.h"
 #include "replication/attachment/attachment_state.h"
 #include "replication/owner/record_writer.h"
+#include "replication/protocol/command_deadline.h"
 #include "replication/record/record_changes.h"
 
 namespace remora {
@@ -28,8 +29,8 @@ namespace attachment_event {
 
 struct TakeoverCommand {
   const metadata::VersionedVolume& volume;
-  ClaimKind kind;
-  Instant deadline;
+  Claim claim;
+  CommandContext command;
 };
 struct PreparationCommand {
   const proto::VolumeRecord& record;
@@ -110,8 +111,8 @@ struct SendRelease {
 struct DiscardRelease {};
 struct StartTakeover {
   const metadata::VersionedVolume& volume;
-  ClaimKind kind;
-  Instant deadline;
+  Claim claim;
+  CommandContext command;
 };
 struct OpenReservedEpoch {
   const proto::ReleaseResponse& release;

@@ -123,6 +123,7 @@ void AttachmentMachine::end_attachment(const absl::Status& reason) {
   guest_.cancel_return();
   incoming_.may_claim = incoming_.has_source_failed = false;
   incoming_.command_deadline = Instant::min();
+  incoming_.command_token.reset();
   outgoing_.unrecorded_host.clear();
   add_effect(CloseQueue{});
   add_effect(NotifyPreparationWaiters{reason});
@@ -258,15 +259,22 @@ void AttachmentMachine::claim_epoch(const metadata::VersionedVolume& volume) {
   const bool is_for_command = volume.record.successor().attachment().id() == identity_.id() &&
                               volume.record.attachment().id() != identity_.id() &&
                               !incoming_.may_claim && !guest_.is_handover_requested();
-  apply_event(TakeoverCommand{volume, ClaimKind::kRecovery,
-                              is_for_command ? incoming_.command_deadline : Instant::max()});
+  if (!is_for_command) return apply_event(TakeoverCommand{volume, {ClaimKind::kRecovery}, {}});
+  if (!incoming_.command_token) {
+    start_timer(AttachmentTimeout::kRecordRetry, kRetryDelay);
+    return add_effect(NotifyServingWaiters{make_missing_token_error()});
+  }
+  apply_event(
+      TakeoverCommand{volume,
+                      {ClaimKind::kRecovery},
+                      {incoming_.command_deadline, std::exchange(incoming_.command_token, {})}});
 }
 
 void AttachmentMachine::apply_event(const TakeoverCommand& event) {
   enter_state(Owning{});
   is_recorded_ = true;
   outgoing_.successor_id = {};
-  add_effect(StartTakeover{event.volume, event.kind, event.deadline});
+  add_effect(StartTakeover{event.volume, event.claim, event.command});
 }
 
 void AttachmentMachine::apply_event(ServingStarted) {
@@ -340,6 +348,7 @@ void AttachmentMachine::apply_event(const PreparationCommand& event) {
   successor.set_is_abort(command.is_abort());
   successor.set_is_automatic(guest_.is_return_requested());
   if (command.has_source_deadline()) *request.mutable_deadline() = command.source_deadline();
+  if (command.has_token()) *request.mutable_token() = command.token();
   request.set_is_without_command(command.volume_id() == 0);
   if (event.local_member) *request.mutable_member() = *event.local_member;
   incoming_.may_claim = false;  // The handover that once brought the volume here is over.
@@ -383,6 +392,7 @@ void AttachmentMachine::apply_event(const PreparationAnswered& event) {
 // Switchover to this attachment.
 
 void AttachmentMachine::apply_event(const HandoverCommand& event) {
+  if (event.command.has_token()) incoming_.command_token = event.command.token();
   if (is_ended() || event.deadline < incoming_.command_deadline) return;
   incoming_.command_deadline = event.deadline;
   incoming_.source_deadline.reset();

@@ -82,6 +82,7 @@ class AttachmentMachine {
     // Of the last command that requested the handover, on this host's clock and on the source's.
     Instant command_deadline = Instant::min();
     std::optional<proto::HostTime> source_deadline;
+    std::optional<proto::CommandToken> command_token;  // Permits one claim.
     bool may_claim = false;          // The source has released the volume to this attachment.
     bool has_source_failed = false;  // In the last attempt at a requested handover.
   };

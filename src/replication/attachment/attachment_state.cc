@@ -27,6 +27,11 @@ RecordReaction choose_reaction(AttachmentId id, const AttachmentFacts& facts,
                                const proto::VolumeRecord& record) {
   using enum RecordReaction;
   const auto is_named = [id](const proto::Attachment& named) { return named.id() == id.value(); };
+  for (const auto* guest : {&record.attachment(), &record.successor().attachment(),
+                            &record.predecessor().attachment()}) {
+    if (is_named(*guest) && is_host_being_fenced(record, guest->host()))
+      return facts.state == kEnded ? kNone : kEnd;
+  }
   // The record shows a released epoch until its successor updates it.
   const bool is_current = is_named(record.attachment());
   if (is_named(record.deputy()) || (is_current && Epoch(record.epoch()) > facts.released_epoch))

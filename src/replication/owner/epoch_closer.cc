@@ -96,26 +96,38 @@ absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest&
   return absl::OkStatus();
 }
 
-void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request, Instant deadline,
+void EpochCloser::submit_successor_change(const CommandContext& command,
+                                          RecordWriter::Change change, StatusCallback done) {
+  writer_.submit_command_change(
+      command, std::move(change),
+      [this, done = std::move(done)](const absl::Status& status) mutable {
+        if (absl::IsAborted(status) && !successor_ && !release_ && !writer_.is_superseded())
+          adopt_preparation();
+        done(status);
+      });
+}
+
+void EpochCloser::prepare_handover(const proto::PrepareHandoverRequest& request,
                                    StatusCallback done) {
-  writer_.submit_expiring_change(
-      deadline,
-      [this, request, deadline](proto::VolumeRecord& record) {
-        if (loop_.get_time() >= deadline) return make_expired_error();
+  const Instant deadline = get_deadline(host_, request);
+  submit_successor_change(
+      get_command_context(host_, request),
+      [this, request](proto::VolumeRecord& record) {
         absl::Status status = check_preparation(request, record);
         if (status.ok()) {
           status = record_preparation(record, request.successor(),
                                       request.has_member() ? &request.member() : nullptr);
         }
         if (status.ok()) successor_.reset();
-        if (status.ok() && !request.is_renewal()) abort_deadline_ = deadline;
         return status;
       },
-      [this, deadline, id = AttachmentId(request.successor().attachment().id()),
+      [this, deadline, is_renewal = request.is_renewal(),
+       id = AttachmentId(request.successor().attachment().id()),
        done = std::move(done)](const absl::Status& status) mutable {
-        // etcd may have applied the swap after the command failed.
+        if (status.ok() && !is_renewal) abort_deadline_ = deadline;
+        // The command may have failed while it waited for the reply of etcd.
         if (status.ok() && loop_.get_time() >= deadline) {
-          return cancel_handover(id, [done = std::move(done)](const absl::Status&) mutable {
+          return cancel_handover(id, {}, [done = std::move(done)](const absl::Status&) mutable {
             done(make_expired_error());
           });
         }
@@ -140,8 +152,10 @@ void EpochCloser::adopt_preparation() {
   preparation_revision_ = volume.revision;
 }
 
-void EpochCloser::cancel_handover(AttachmentId successor_id, StatusCallback done) {
-  writer_.submit_change(
+void EpochCloser::cancel_handover(AttachmentId successor_id, const CommandContext& command,
+                                  StatusCallback done) {
+  submit_successor_change(
+      command,
       [this, successor_id](proto::VolumeRecord& record) {
         if (release_) return make_released_error();
         if (record.has_successor() && record.successor().attachment().id() != successor_id.value())
@@ -153,8 +167,9 @@ void EpochCloser::cancel_handover(AttachmentId successor_id, StatusCallback done
       std::move(done));
 }
 
-void EpochCloser::fence_source(StatusCallback done) {
-  writer_.submit_change(
+void EpochCloser::fence_source(const CommandContext& command, StatusCallback done) {
+  submit_successor_change(
+      command,
       [this](proto::VolumeRecord& record) {
         if (release_) return make_released_error();
         if (stream_.get_commit_point() > Sequence(record.predecessor().release_sequence()))
@@ -179,9 +194,6 @@ absl::Status EpochCloser::check_release_is_awaited(const proto::ReleaseRequest& 
                              request.expiry_time().clock_ns() <= now.clock_ns();
   if (is_superseded || has_timed_out || loop_.get_time() >= get_deadline(host_, request))
     return make_expired_error();
-  // A destination whose guest still waits takes over instead.
-  if (!request.has_deadline() && !successor_->is_abort() && listener_.has_resumed_guest())
-    return absl::FailedPreconditionError("the guest has resumed on the source");
   return absl::OkStatus();
 }
 
@@ -195,6 +207,15 @@ void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
     return done(absl::FailedPreconditionError("the migration is no longer prepared"));
   }
   if (absl::Status status = check_release_is_awaited(request); !status.ok()) return done(status);
+  if (!request.has_deadline() && !successor_->is_abort() && listener_.has_resumed_guest()) {
+    const absl::Status refusal =
+        absl::FailedPreconditionError("the guest has resumed on the source");
+    // A destination whose write still waits takes over instead. One whose guest runs too must end.
+    if (!request.has_started_guest()) return done(refusal);
+    return cancel_handover(
+        AttachmentId(request.successor_id()), {},
+        [refusal, done = std::move(done)](const absl::Status&) mutable { done(refusal); });
+  }
   if (absl::Status status = check_recorded_abort(writer_.get_volume().record); !status.ok()) {
     return withdraw_refused_abort(
         [status, done = std::move(done)](const absl::Status&) mutable { done(status); });

@@ -31,15 +31,15 @@ class EpochCloser {
         timer_(host.loop),
         abort_timer_(host.loop) {}
 
-  // An abort is withdrawn at `deadline`, unless its release has begun.
-  void prepare_handover(const proto::PrepareHandoverRequest& request, Instant deadline,
-                        StatusCallback done);
+  // An abort is withdrawn at the request's deadline, unless its release has begun.
+  void prepare_handover(const proto::PrepareHandoverRequest& request, StatusCallback done);
   // Honours the successor in the record that this owner has just written, if there is one.
   void adopt_preparation();
   // Fails with kAborted once a release has begun, or if another successor is recorded.
-  void cancel_handover(AttachmentId successor_id, StatusCallback done);
+  void cancel_handover(AttachmentId successor_id, const CommandContext& command,
+                       StatusCallback done);
   // Makes it impossible to abort the migration that brought the volume here.
-  void fence_source(StatusCallback done);
+  void fence_source(const CommandContext& command, StatusCallback done);
   // The owner keeps serving until three hosts have stored the preparation, if there is one.
   void release_to_successor(const proto::ReleaseRequest& request,
                             ResultCallback<proto::ReleaseResponse> done);
@@ -67,6 +67,9 @@ class EpochCloser {
   absl::Status check_recorded_abort(const proto::VolumeRecord& record) const;
   absl::Status check_release_is_awaited(const proto::ReleaseRequest& request) const;
   absl::Status check_release_can_commit() const;
+  // For a change that resets `successor_`. Restores that if the change expires.
+  void submit_successor_change(const CommandContext& command, RecordWriter::Change change,
+                               StatusCallback done);
   void withdraw_refused_abort(StatusCallback done);
   void release_directly(const proto::ReleaseRequest& request,
                         ResultCallback<proto::ReleaseResponse> done);

@@ -40,10 +40,6 @@ absl::Status Membership::check_request(const proto::ChangeMembersRequest& reques
 }
 
 void Membership::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {
-  // etcd has applied a swap after it expired. The next swap fails, and returns that record.
-  if (writer_.is_idle() && request.record_revision() > writer_.get_volume().revision) {
-    writer_.submit_change(force_swap, [](const absl::Status& /*status*/) {});
-  }
   if (const absl::Status status = check_request(request); !status.ok()) return done(status);
   if (request.removed_replica_id() != 0) return probe_before_removal(request, std::move(done));
   writer_.submit_change(
@@ -106,22 +102,15 @@ void Membership::advance_removal() {
   }
   removal_->is_swap_submitted = true;
   removal_timer_.cancel();
-  const Instant deadline = loop_.get_time() + kRemovalTimeout;
+  // Later the reports prove nothing.
   writer_.submit_expiring_change(
-      deadline,
-      [this, deadline, id = removal_->id](proto::VolumeRecord& record) {
-        // Later the reports prove nothing. Another swap then makes an unanswered one fail.
-        if (loop_.get_time() < deadline) {
-          remove_member(record, id);
-        } else {
-          record.set_swap_token(record.swap_token() + 1);
-        }
+      loop_.get_time() + kRemovalTimeout,
+      [id = removal_->id](proto::VolumeRecord& record) {
+        remove_member(record, id);
         return absl::OkStatus();
       },
       [this](const absl::Status& status) {
-        if (!status.ok() ||
-            metadata::find_member(writer_.get_volume().record, removal_->id) == nullptr)
-          return finish_removal(status);
+        if (!absl::IsAborted(status) || writer_.is_superseded()) return finish_removal(status);
         removal_->is_swap_submitted = false;
         finish_removal(
             absl::FailedPreconditionError("the removal expired while it waited for etcd"));

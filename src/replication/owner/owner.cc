@@ -56,13 +56,12 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       heartbeat_timer_(host.loop),
       lease_expiry_timer_(host.loop) {}
 
-void Owner::start_takeover(ClaimKind kind, Instant deadline) {
-  writer_.submit_expiring_change(
-      deadline,
-      [this, kind, deadline](proto::VolumeRecord& record) {
-        if (host_.loop.get_time() >= deadline) return make_expired_error();
+void Owner::start_takeover(const Claim& claim, const CommandContext& command) {
+  writer_.submit_command_change(
+      command,
+      [this, claim](proto::VolumeRecord& record) {
         // A command's claim that was delayed must not undo a later command.
-        if (kind != ClaimKind::kRecovery && record.epoch() != record_.epoch()) {
+        if (claim.kind != ClaimKind::kRecovery && record.epoch() != record_.epoch()) {
           return absl::AbortedError(
               fmt::format("the owner of volume {} changed during the command", record.name()));
         }
@@ -71,7 +70,7 @@ void Owner::start_takeover(ClaimKind kind, Instant deadline) {
                                      record.owner_process_id() != 0 &&
                                      record.owner_process_id() == host_.process_ids.exited;
         record.set_owner_process_id(host_.process_ids.current);
-        return claim_epoch(record, attachment_, kind);
+        return claim_epoch(record, attachment_, claim.kind, claim.fence);
       },
       [this](const absl::Status& status) { status.ok() ? start_seal() : end_epoch(status); });
 }

@@ -39,8 +39,7 @@ class Owner final : public BlockReader,
   // One of the two start methods must follow.
   Owner(HostContext& host, proto::Attachment attachment, metadata::VersionedVolume volume,
         Listener& listener);
-  // No claim is sent from `deadline` on.
-  void start_takeover(ClaimKind kind, Instant deadline);
+  void start_takeover(const Claim& claim, const CommandContext& command);
   // `volume` was the record in the source's reply to the release. Serves at once after
   // a preparation, and otherwise once three hosts have stored the handover.
   void start_after_handover(const proto::ReleaseResponse& release);
@@ -78,9 +77,9 @@ class Owner final : public BlockReader,
   // may run at once, waits for as long as etcd is unavailable, and is dropped if the epoch ends.
   void release_lease(StatusCallback done);
   // For a change that concerns neither ownership nor members.
-  void change_settings(RecordWriter::Change change, StatusCallback done,
-                       Instant deadline = Instant::max()) {
-    writer_.submit_expiring_change(deadline, std::move(change), std::move(done));
+  void change_settings(const CommandContext& command, RecordWriter::Change change,
+                       StatusCallback done) {
+    writer_.submit_command_change(command, std::move(change), std::move(done));
   }
   // Runs `done` once the record shows this epoch, or never will.
   void await_record(StatusCallback done);

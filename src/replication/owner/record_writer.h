@@ -4,15 +4,16 @@
 #include <optional>
 
 #include "metadata/volume_records.h"
-#include "replication/protocol/host_context.h"
+#include "replication/protocol/command_deadline.h"
 
 namespace remora {
 
 // Changes a volume record by compare-and-swap, one change at a time, in order of submission.
 //
-// A swap without an answer is resent until its outcome is known, which a token in the record shows.
-// After a conflict the change is applied again to the record that won, unless that is in another
-// epoch than the required one.
+// A swap without an answer is resent, or cancelled once it has expired, until the record shows its
+// outcome. So no swap of an idle writer can still be applied, and its record is etcd's unless a
+// later epoch has begun. After a conflict the change is applied again to the record that won,
+// unless that is in another epoch than the required one.
 class RecordWriter {
  public:
   // Edits the latest known record. An error abandons the change; an unchanged record needs no swap.
@@ -34,9 +35,11 @@ class RecordWriter {
   // `done` runs before the next change does. It gets kNotFound if the volume was deleted.
   // An idle writer starts the change after `max_delay`, or when another one is submitted.
   void submit_change(Change change, StatusCallback done, Duration max_delay = Duration::zero());
-  // From `deadline` on, an unanswered swap is not resent. `change` runs again on the current record
-  // instead, and can refuse.
+  // Fails with kAborted unless its swap is sent before `deadline`, and precedes its cancellation.
   void submit_expiring_change(Instant deadline, Change change, StatusCallback done);
+  // The same, and etcd applies the swap only while the token of `command` is valid. A command with
+  // a deadline and no token may not swap.
+  void submit_command_change(const CommandContext& command, Change change, StatusCallback done);
   // Runs `done` once the changes that were submitted so far have finished.
   void await_changes(StatusCallback done);
   // Succeeds if etcd accepts writes and has the record. Changes nothing, and is not resent.
@@ -48,12 +51,18 @@ class RecordWriter {
   struct Request {
     Change change;
     StatusCallback done;
-    Instant resend_deadline = Instant::max();
+    CommandContext command{};
+    bool lacks_token = false;
   };
 
   void start_change();
-  void send_swap(bool is_expired);
-  void handle_result(const TransactionResult& result);
+  bool has_change_expired() const;
+  void send_swap();
+  void cancel_swap();
+  // Calls send_swap() again instead of `on_result` if etcd does not answer.
+  void execute_transaction(Transaction transaction,
+                           Callback<void(const TransactionResult&)> on_result);
+  void handle_conflict(const KeyValue& entry);
   void finish_change(const absl::Status& status);
 
   HostContext& host_;

@@ -1,6 +1,8 @@
 // The time from which a host no longer begins a command, because its client may have given up.
 #pragma once
 
+#include <optional>
+
 #include "proto/host_control.pb.h"
 #include "replication/protocol/host_context.h"
 
@@ -22,8 +24,24 @@ Instant get_deadline(const HostContext& host, const Request& request) {
                                                   : Instant::min();
 }
 
+// What limits the changes that a host begins for a command. The default is that of no command.
+struct CommandContext {
+  Instant deadline = Instant::max();
+  std::optional<proto::CommandToken> token{};
+};
+
+template <class Request>
+CommandContext get_command_context(const HostContext& host, const Request& request) {
+  return {get_deadline(host, request),
+          request.has_token() ? std::optional(request.token()) : std::nullopt};
+}
+
 inline absl::Status make_expired_error() {
   return absl::AbortedError("the command expired before it began");
+}
+
+inline absl::Status make_missing_token_error() {
+  return absl::AbortedError("the command has to change the volume's record; repeat it");
 }
 
 // Fails with kAborted if `request` has expired, or was decided for another owner than `record` has.

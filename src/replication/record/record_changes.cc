@@ -14,11 +14,8 @@ void save_last_vm(proto::VolumeRecord& record) {
   if (record.attachment().has_vm()) *record.mutable_last_vm() = record.attachment().vm();
 }
 
-void add_unfenced_host(proto::VolumeRecord& record, const proto::Attachment& attachment) {
-  if (attachment.id() != 0 && !attachment.is_internal() &&
-      std::ranges::count(record.unfenced_hosts(), attachment.host()) == 0) {
-    record.add_unfenced_hosts(attachment.host());
-  }
+void add_unfenced_host(proto::VolumeRecord& record, const std::string& host) {
+  if (std::ranges::count(record.unfenced_hosts(), host) == 0) record.add_unfenced_hosts(host);
 }
 
 uint64_t get_unused_epoch(const proto::VolumeRecord& record) {
@@ -34,16 +31,26 @@ uint64_t get_claim_epoch(const proto::VolumeRecord& record) {
   return std::max(get_unused_epoch(record), direct_epoch + 1);
 }
 
-absl::Status claim_as_deputy(proto::VolumeRecord& record, const proto::Attachment& deputy) {
+absl::Status claim_as_deputy(proto::VolumeRecord& record, const proto::Attachment& deputy,
+                             const proto::Fence& fence) {
   if (!has_guest(record)) {
     return absl::AbortedError(fmt::format("volume {} has no guest", record.name()));
   }
   *record.mutable_deputy() = deputy;
+  for (const std::string& host : fence.hosts()) {
+    if (!is_host_being_fenced(record, host)) record.mutable_fence()->add_hosts(host);
+    add_unfenced_host(record, host);
+  }
+  if (fence.keeps_destination()) record.mutable_fence()->set_keeps_destination(true);
   return absl::OkStatus();
 }
 
 absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachment& attachment,
                               ClaimKind kind) {
+  if (kind == ClaimKind::kRecovery && is_host_being_fenced(record, attachment.host())) {
+    return absl::AbortedError(
+        fmt::format("host {} was fenced from volume {}", attachment.host(), record.name()));
+  }
   if (record.attachment().id() != attachment.id()) {
     if (kind == ClaimKind::kRecovery) {
       if (record.successor().attachment().id() != attachment.id() || record.is_forced()) {
@@ -58,9 +65,11 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
       if (!record.is_forced()) record.set_displaced_attachment_id(record.attachment().id());
       // Survives a restart of the claimant, so that its next takeover also ignores any release.
       record.set_is_forced(true);
+      record.clear_fence();
     }
     for (const auto* displaced : {&record.attachment(), &record.successor().attachment()}) {
-      if (displaced->id() != attachment.id()) add_unfenced_host(record, *displaced);
+      if (displaced->id() != 0 && displaced->id() != attachment.id() && !displaced->is_internal())
+        add_unfenced_host(record, displaced->host());
     }
     save_last_vm(record);
     *record.mutable_attachment() = attachment;
@@ -111,8 +120,53 @@ void clear_attachment(proto::VolumeRecord& record, bool needs_repair) {
   record.clear_attachment();
   record.clear_unfenced_hosts();
   record.clear_deputy();
+  record.clear_fence();
   record.clear_predecessor();
   record.set_needs_repair(needs_repair);
+}
+
+// Gives the volume to the attachment that has the right to it, whether or not its host is fenced.
+void resolve_owner(proto::VolumeRecord& record, Sequence end, const Release& release) {
+  const bool is_prepared = get_migration_state(record) == MigrationState::kPrepared;
+  if (record.is_forced()) {
+    record.clear_predecessor();
+  } else if (release.epoch != Epoch()) {
+    if (record.has_successor() &&
+        release.successor_id == AttachmentId(record.successor().attachment().id())) {
+      pass_to_successor(record, release.sequence);
+    } else {
+      clear_attachment(record, /*needs_repair=*/true);
+    }
+  } else if (record.successor().attachment().id() == record.attachment().id() ||
+             (is_prepared && record.fence().keeps_destination())) {
+    // The successor took the volume from a source that never released it.
+    pass_to_successor(record, end);
+  } else if (is_prepared) {
+    // The source has restarted, or was fenced, and the destination's guest is still connected.
+    record.mutable_successor()->set_reserved_epoch(get_unused_epoch(record));
+    return;
+  }
+  record.clear_successor();
+  record.set_is_forced(false);
+  record.clear_displaced_attachment_id();
+}
+
+// The deputy replaces a fenced attachment, because a detached volume would have no lease wait.
+// Without a deputy, the fence stays for the takeover of the next one.
+void apply_fence(proto::VolumeRecord& record) {
+  if (is_host_being_fenced(record, record.successor().attachment().host()))
+    record.clear_successor();
+  if (is_host_being_fenced(record, record.predecessor().attachment().host()))
+    record.clear_predecessor();
+  if (is_host_being_fenced(record, record.attachment().host())) {
+    if (!record.has_deputy()) return;
+    save_last_vm(record);
+    *record.mutable_attachment() = record.deputy();
+    record.clear_deputy();
+    record.clear_successor();
+    record.clear_predecessor();
+  }
+  record.clear_fence();
 }
 
 }  // namespace
@@ -125,13 +179,21 @@ bool can_epoch_hold_lease(const proto::VolumeRecord& record) {
   return record.has_attachment() && record.leaseless_epoch() != record.epoch();
 }
 
+bool is_host_being_fenced(const proto::VolumeRecord& record, const std::string& host) {
+  return std::ranges::count(record.fence().hosts(), host) != 0;
+}
+
+bool needs_fence_deputy(const proto::VolumeRecord& record) {
+  return !record.has_deputy() && is_host_being_fenced(record, record.attachment().host());
+}
+
 absl::Status claim_epoch(proto::VolumeRecord& record, const proto::Attachment& attachment,
-                         ClaimKind kind) {
+                         ClaimKind kind, const proto::Fence& fence) {
   REMORA_RETURN_IF_ERROR(
       metadata::check_record_is_claimable(record, kind == ClaimKind::kForcedAttach));
   record.clear_missing_proof();
   const bool is_deputy = kind == ClaimKind::kDeputy || record.deputy().id() == attachment.id();
-  REMORA_RETURN_IF_ERROR(is_deputy ? claim_as_deputy(record, attachment)
+  REMORA_RETURN_IF_ERROR(is_deputy ? claim_as_deputy(record, attachment, fence)
                                    : claim_attachment(record, attachment, kind));
   record.set_epoch(get_claim_epoch(record));
   return absl::OkStatus();
@@ -145,26 +207,8 @@ void record_takeover(proto::VolumeRecord& record, Sequence end, const Release& r
   close_epoch(record, record.successor().reserved_epoch(), end);
   record.set_needs_repair(false);
   record.set_opened_epoch(record.epoch());
-  if (record.is_forced()) {
-    record.clear_predecessor();
-  } else if (release.epoch != Epoch()) {
-    if (record.has_successor() &&
-        release.successor_id == AttachmentId(record.successor().attachment().id())) {
-      pass_to_successor(record, release.sequence);
-    } else {
-      clear_attachment(record, /*needs_repair=*/true);
-    }
-  } else if (record.successor().attachment().id() == record.attachment().id()) {
-    // The successor took the volume from a source that never released it.
-    pass_to_successor(record, end);
-  } else if (record.has_successor() && !record.successor().is_abort()) {
-    // The source has restarted, or was fenced, and the destination's guest is still connected.
-    record.mutable_successor()->set_reserved_epoch(get_unused_epoch(record));
-    return;
-  }
-  record.clear_successor();
-  record.set_is_forced(false);
-  record.clear_displaced_attachment_id();
+  resolve_owner(record, end, release);
+  apply_fence(record);
 }
 
 absl::Status record_preparation(proto::VolumeRecord& record, proto::Successor successor,
@@ -209,11 +253,6 @@ void record_detach(proto::VolumeRecord& record, Sequence release_sequence, bool 
   close_epoch(record, record.epoch(), release_sequence);
   clear_attachment(record, needs_repair);
   record.clear_successor();
-}
-
-absl::Status force_swap(proto::VolumeRecord& record) {
-  record.set_swap_token(record.swap_token() + 1);
-  return absl::OkStatus();
 }
 
 absl::Status add_member(proto::VolumeRecord& record, const proto::Member& member) {

@@ -71,7 +71,7 @@ class RpcFixture : public testing::Test {
   sim::Process server_process{scheduler, "host1"};
   sim::SimulatedNetwork client_network{fabric, client_process, PeerRole::kHost};
   sim::SimulatedNetwork server_network{fabric, server_process, PeerRole::kHost};
-  std::optional<Server> server{std::in_place};
+  std::optional<Server> server{std::in_place, server_process};
   Network::AcceptCallback on_accept = [this](std::unique_ptr<Stream> stream) {
     server->accept(std::move(stream));
   };

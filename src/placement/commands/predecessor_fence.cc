@@ -1,7 +1,10 @@
-#include "placement/commands/source_fence.h"
+#include "placement/commands/predecessor_fence.h"
 
 namespace remora::placement {
 namespace {
+
+// Covers the lease wait of an owner that is taking the volume over.
+constexpr Duration kOwnerTimeout = 2s;
 
 // After a recorded abort, the writes may be the source's. So the record is read after the members.
 void find_destination_write(Context context, const proto::VolumeRecord& record,
@@ -22,13 +25,13 @@ void find_destination_write(Context context, const proto::VolumeRecord& record,
 
 }  // namespace
 
-void fence_source(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
-                  EmptyCallback done) {
+void fence_predecessor(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
+                       EmptyCallback done) {
   const std::string& owner = record.attachment().host();
-  context.monitor.call_host(
-      owner, rpc::kHostFenceSource,
-      bind_request(context, owner, proto::HostCancelRequest(), record, deadline),
-      kOptionalCallTimeout, [context, record, done = std::move(done)](const auto& result) mutable {
+  call_with_token(
+      context, owner, rpc::kHostFenceSource,
+      bind_request(context, owner, proto::HostCancelRequest(), record, deadline), deadline,
+      kOwnerTimeout, [context, record, done = std::move(done)](const auto& result) mutable {
         if (result.ok()) return done(result);
         const absl::Status error(
             result.status().code(),

@@ -5,7 +5,7 @@
 namespace remora::placement {
 
 // Succeeds once the predecessor of `record` cannot take the volume back by an abort.
-void fence_source(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
-                  EmptyCallback done);
+void fence_predecessor(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
+                       EmptyCallback done);
 
 }  // namespace remora::placement

@@ -1,0 +1,17 @@
+// One volume's part of `host fence`. See journal/fence-as-takeover.md.
+#pragma once
+
+#include "placement/commands/ownership_calls.h"
+#include "placement/control/reconciler.h"
+#include "proto/attachments.pb.h"
+
+namespace remora::placement {
+
+// Succeeds once the record shows that no guest on the request's host can use the volume or take it
+// back. A migration's other host keeps the volume if it has the right to it. `lifetime` ends with
+// `context`.
+void fence_volume(Context context, Reconciler& reconciler, const Lifetime& lifetime,
+                  const proto::DetachVolumeRequest& request, const CommandLimits& limits,
+                  ResultCallback<proto::DetachVolumeResponse> done);
+
+}  // namespace remora::placement
