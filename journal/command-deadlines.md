@@ -16,3 +16,5 @@ A review found one more path: an owner that could not reach etcd resent the swap
 a failed `abort-migration` took the volume back later. A preparation that is recorded after its deadline is cancelled.
 
 What remains: a change that began before the deadline finishes, although its command may have timed out.
+
+[Tokens](command-tokens.md) have since made a sent swap revocable.

@@ -9,3 +9,5 @@ recorded the first.
 unrecorded handovers needs claims that outrank an unknown number of epochs, and a new proof of the takeover; it was not built.
 
 **Test.** `test_second_unprepared_migration_needs_no_etcd`, an expected failure.
+
+The limit is now [part of the contract](../command-tokens.md), and a test of what holds replaces the expected failure.

@@ -5,3 +5,5 @@
 - **Cause:** the service accepted the connection after its pause, so the connection's timeout and the command's deadline both began then.
 - **Fix:** a command also expires when its connection closes.
 - **Limit:** a partition that delivers the request and withholds the close defeats that.
+
+**Closed** by [command tokens and client deadlines](../command-tokens.md).

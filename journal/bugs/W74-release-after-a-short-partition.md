@@ -13,3 +13,5 @@ partition ended within 2 s, and the running source lost its volume.
 `volume abort-migration` returns the volume then, as after any failed migration.
 
 **Tests.** `test_source_keeps_the_volume_after_a_short_partition`, and the expected failure that follows it.
+
+The limit is now [part of the contract](../command-tokens.md), and a test of what holds replaces the expected failure.

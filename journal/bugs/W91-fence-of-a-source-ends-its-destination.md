@@ -9,3 +9,5 @@
 - **Limit:** a switchover that begins after that report can still be fenced, as can a destination that counts as down.
 - **Test:** `test_fence_of_the_source_spares_a_destination_that_is_not_recorded`, and the expected failure
   `test_fence_of_the_source_spares_a_destination_that_counts_as_down`.
+
+**Closed** by [the fence as a takeover](../fence-as-takeover.md), which replaces these fixes and limits.

@@ -21,3 +21,5 @@ switchover was recorded, the destination restarted, or the source returned for l
 - **Rejected without code:** a takeover for a read. QEMU reads on the destination while the source's guest still runs.
   A fix needs the destination to inspect the members itself.
 - **Test:** `test_restarted_destination_reads_without_its_source` is an expected failure.
+
+**Closed** by [the fence as a takeover](../fence-as-takeover.md), which replaces these fixes and limits.

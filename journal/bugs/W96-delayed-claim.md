@@ -9,3 +9,5 @@
   and would have to rewrite every record. A plain attach is how programs ask for a socket, which must work while etcd refuses writes.
 - **Test:** `test_later_command_invalidates_the_condition_of_a_delayed_claim`, an expected failure for the fence. It checks the revision:
   dropping the claim's packets for a time did not reproduce the bug.
+
+**Closed** by [command tokens and client deadlines](../command-tokens.md).
