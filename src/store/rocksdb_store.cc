@@ -140,11 +140,13 @@ class RocksDbMapDatabase : public MapDatabase, private MapReader {
  public:
   RocksDbMapDatabase(std::unique_ptr<RocksDbEnvironment> environment,
                      std::unique_ptr<rocksdb::DB> database, rocksdb::Options options,
-                     PostFunction post)
+                     PostFunction post, uint64_t map_cache_bytes)
       : environment_(std::move(environment)),
         database_(std::move(database)),
         options_(std::move(options)),
-        post_(std::move(post)) {
+        post_(std::move(post)),
+        map_bytes_per_lookup_thread_(
+            std::clamp<uint64_t>(map_cache_bytes, 1, kMapBytesPerLookupThread)) {
     update_lookup_thread_count();
     environment_->set_waits_for_space(true);
   }
@@ -238,7 +240,8 @@ class RocksDbMapDatabase : public MapDatabase, private MapReader {
   void update_lookup_thread_count() {
     uint64_t map_bytes = 0;
     database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &map_bytes);
-    lookup_thread_count_ = std::min(1 + (map_bytes / kMapBytesPerLookupThread), kMaxReadThreads);
+    lookup_thread_count_ =
+        std::min(1 + (map_bytes / map_bytes_per_lookup_thread_), kMaxReadThreads);
   }
 
   absl::Status scan_rows(std::string_view prefix, RowVisitor visit) override {
@@ -294,6 +297,7 @@ class RocksDbMapDatabase : public MapDatabase, private MapReader {
   std::unique_ptr<rocksdb::DB> database_;
   rocksdb::Options options_;
   PostFunction post_;
+  const uint64_t map_bytes_per_lookup_thread_;
   Lifetime lifetime_;
   std::atomic<size_t> lookup_thread_count_ = 1;
   WorkerPool lookup_threads_{"map-lookup", kMaxReadThreads};  // Outlives the jobs that wait for it.
@@ -327,20 +331,22 @@ class ReadOnlyMapDatabase final : public RocksDbMapDatabase {
 
 absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
                                                                        uint64_t capacity_bytes,
-                                                                       PostFunction post) {
+                                                                       PostFunction post,
+                                                                       uint64_t map_cache_bytes) {
   auto environment = std::make_unique<RocksDbEnvironment>(directory, capacity_bytes);
-  rocksdb::Options options = make_rocksdb_options(capacity_bytes);
+  rocksdb::Options options = make_rocksdb_options(capacity_bytes, map_cache_bytes);
   options.env = &environment->get_env();
   auto database = open_database(directory, options, *environment);
   if (database.ok()) {
     return std::make_unique<RocksDbMapDatabase>(std::move(environment), *std::move(database),
-                                                options, std::move(post));
+                                                options, std::move(post), map_cache_bytes);
   }
   if (!absl::IsResourceExhausted(database.status())) return database.status();
   auto read_only_database = open_read_only_database(directory, options);
   if (read_only_database == nullptr) return database.status();
-  return std::make_unique<ReadOnlyMapDatabase>(
-      std::move(environment), std::move(read_only_database), options, std::move(post));
+  return std::make_unique<ReadOnlyMapDatabase>(std::move(environment),
+                                               std::move(read_only_database), options,
+                                               std::move(post), map_cache_bytes);
 }
 
 absl::Status destroy_rocksdb_map_database(const std::string& directory) {

@@ -14,9 +14,11 @@ using PostFunction = std::function<void(Callback<void()>)>;
 // Opens or creates the database of a store of `capacity_bytes` in `directory`, and blocks
 // meanwhile. Fails with kDataLoss if the database is corrupt. On a full file system the database
 // may be read-only, and its store then fails to open with kResourceExhausted.
-absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
-                                                                       uint64_t capacity_bytes,
-                                                                       PostFunction post);
+// A `map_cache_bytes` below the default also lowers the least size of the block cache, and the size
+// of the map at which lookups use several threads.
+absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(
+    const std::string& directory, uint64_t capacity_bytes, PostFunction post,
+    uint64_t map_cache_bytes = StoreOptions().map_cache_bytes);
 
 // The database is not open. Its store then opens empty.
 absl::Status destroy_rocksdb_map_database(const std::string& directory);

@@ -1,7 +1,9 @@
 // The map database on table files that the test has written or damaged.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
+#include <rocksdb/table.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -183,6 +185,16 @@ TEST_F(RocksDbTablesTest, ClearingRemovesDamagedTables) {
   ASSERT_EQ(status, absl::OkStatus());
   EXPECT_EQ(scan_all_rows(*database).value(), RowMap());
   EXPECT_FALSE(std::filesystem::exists(path + tables[1].name));
+}
+
+TEST(RocksDbOptionsTest, SmallMapCacheLowersOnlyTheMinimumOfTheBlockCache) {
+  const auto get_cache_bytes = [](const rocksdb::Options& options) {
+    return options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()
+        ->block_cache->GetCapacity();
+  };
+  EXPECT_EQ(get_cache_bytes(make_rocksdb_options(4 * kGiB)), 32 * kMiB);
+  EXPECT_EQ(get_cache_bytes(make_rocksdb_options(4 * kGiB, 64 * kKiB)), 256 * kKiB);
+  EXPECT_EQ(get_cache_bytes(make_rocksdb_options(1024 * kGiB, 64 * kKiB)), 64 * kMiB);
 }
 
 }  // namespace

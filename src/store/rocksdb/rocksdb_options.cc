@@ -60,10 +60,12 @@ class ErrorLogger final : public rocksdb::Logger {
 
 // Partitioned and cached indexes and filters keep memory bounded for a map of any size. The cache
 // holds those of a full store, so that a lookup reads only blocks that have its key.
-rocksdb::BlockBasedTableOptions make_table_options(uint64_t capacity_bytes) {
+rocksdb::BlockBasedTableOptions make_table_options(uint64_t capacity_bytes,
+                                                   uint64_t map_cache_bytes) {
+  const uint64_t min_cache_bytes = std::min(32 * kMiB, map_cache_bytes);
   rocksdb::BlockBasedTableOptions table;
   table.block_cache =
-      rocksdb::NewLRUCache(std::max(32 * kMiB, capacity_bytes / 16384), /*num_shard_bits=*/4,
+      rocksdb::NewLRUCache(std::max(min_cache_bytes, capacity_bytes / 16384), /*num_shard_bits=*/4,
                            /*strict_capacity_limit=*/false, /*high_pri_pool_ratio=*/0.9);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
@@ -88,10 +90,10 @@ void set_compaction_options(rocksdb::Options& options) {
 
 }  // namespace
 
-rocksdb::Options make_rocksdb_options(uint64_t capacity_bytes) {
+rocksdb::Options make_rocksdb_options(uint64_t capacity_bytes, uint64_t map_cache_bytes) {
   rocksdb::Options options;
   options.table_factory.reset(
-      rocksdb::NewBlockBasedTableFactory(make_table_options(capacity_bytes)));
+      rocksdb::NewBlockBasedTableFactory(make_table_options(capacity_bytes, map_cache_bytes)));
   options.merge_operator = std::make_shared<PatchOperator>();
   set_compaction_options(options);
   options.create_if_missing = true;
