@@ -127,6 +127,7 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload, double min_w
               {"uniform", Distribution::kUniform},
               {"sequential", Distribution::kSequential}},
              "Distribution of offsets");
+  app.add_flag("--uniform-reads", workload.has_uniform_reads, "Reads ignore --distribution");
   add_number(app, "--zipf-exponent", workload.zipf_exponent, 0, kMaxZipfExponent, "Skew");
   add_size(app, "--zipf-extent", workload.zipf_extent_bytes,
            "Group blocks of similar heat into extents of this size");
@@ -228,6 +229,8 @@ void add_scenario_options(CLI::App& app, DrainOptions& options, SessionOptions& 
   add_migration_options(app, options.migration);
   add_seconds_option(app, "--duration", options.duration, "Length of the phases before and after");
   app.add_option("--destination", options.destination, "Host that the database moves to");
+  app.add_flag("--interactive", options.is_interactive,
+               "Before each step, print its name and take commands from stdin");
   add_number(app, "--neighbours", shape.neighbour_count, 0, kMaxNeighbourCount,
              "Neighbour volumes on the source, and on the destination");
   add_size(app, "--neighbour-size", shape.neighbour_size_bytes, "Size of a neighbour volume");
@@ -249,6 +252,7 @@ void add_scenario_options(CLI::App& app, MigrateOptions& options, SessionOptions
 void add_scenario_options(CLI::App& app, FaultOptions& options, SessionOptions& session) {
   add_scenario_options(app, options.drain, session);
   app.remove_option(app.get_option("--destination"));
+  app.remove_option(app.get_option("--interactive"));
   app.get_option("--duration")->description("Length of the phases without and with the fault");
   app.get_option("--shape")
       ->description("Inject each fault during a drain of this shape")

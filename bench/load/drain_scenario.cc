@@ -12,6 +12,7 @@ namespace {
 
 // Outside the drain, so that `volume show` hardly affects the phases that it is compared with.
 constexpr Seconds kIdlePollInterval{2};
+constexpr int kPreparationReadDepth = 16;
 
 double compute_mib_per_s(uint64_t size_bytes, Seconds duration) {
   return round_to_thousandths(static_cast<double>(size_bytes) / kMiB / duration.count());
@@ -30,6 +31,7 @@ class DrainScenario {
     REMORA_RETURN_IF_ERROR(instances_.prepare_instances());
     source_ = instances_.get_source();
     destination_ = instances_.get_destination();
+    if (options_.is_interactive) REMORA_RETURN_IF_ERROR(serve_preparation_commands());
     REMORA_ASSIGN_OR_RETURN(const std::vector<Move> moves, instances_.plan_moves());
     REMORA_RETURN_IF_ERROR(instances_.start_workloads());
     VolumeWatcher& watcher = session_.watch_volume(get_database().volume_name);
@@ -42,6 +44,36 @@ class DrainScenario {
  private:
   const Instance& get_database() const { return instances_.get_database(); }
 
+  absl::Status serve_preparation_commands() {
+    while (true) {
+      REMORA_ASSIGN_OR_RETURN(const std::string command, session_.read_command("prepared"));
+      if (command.empty()) return absl::OkStatus();
+      REMORA_RETURN_IF_ERROR(execute_preparation_command(command));
+    }
+  }
+
+  absl::Status execute_preparation_command(const std::string& command) {
+    if (command == "stop") {
+      REMORA_RETURN_IF_ERROR(session_.stop_workloads());
+      return instances_.wait_for_copies();
+    }
+    if (command != "read" && command != "write") {
+      return absl::InvalidArgumentError("unknown command `" + command +
+                                        "`; expected `read`, `write`, `stop` or an empty line");
+    }
+    const bool is_read = command == "read";
+    return get_database().machine->start_workload(
+        {.write_rate = is_read ? 0.0 : 1.0,
+         .read_rate = is_read ? 1.0 : 0.0,
+         .depth = is_read ? kPreparationReadDepth : kMaxDepth,
+         .distribution = Distribution::kUniform});
+  }
+
+  // The workloads continue meanwhile.
+  absl::Status announce_step(const std::string& name) {
+    return options_.is_interactive ? session_.read_command(name).status() : absl::OkStatus();
+  }
+
   absl::Status run_phases(const std::vector<Move>& moves, VolumeWatcher& watcher) {
     result_ = {{"source", source_},
                {"destination", destination_},
@@ -49,8 +81,10 @@ class DrainScenario {
                {"migration_count", moves.size()}};
     watcher.set_poll_interval(kIdlePollInterval);
     REMORA_RETURN_IF_ERROR(session_.warm_up(options_.warm_up));
+    REMORA_RETURN_IF_ERROR(announce_step("before"));
     DaemonMeter meter(cluster_);
     REMORA_RETURN_IF_ERROR(session_.run_phase("before", options_.duration));
+    REMORA_RETURN_IF_ERROR(announce_step("during"));
     meter.record_phase("before", result_["daemons"]);
 
     watcher.set_poll_interval(kStatusPollInterval);
@@ -61,7 +95,10 @@ class DrainScenario {
       return {status.code(), "the drain did not finish: " + std::string(status.message())};
 
     watcher.set_poll_interval(kIdlePollInterval);
-    REMORA_RETURN_IF_ERROR(session_.run_phase("after", options_.duration));
+    session_.get_monitor().start_measured_phase("after");
+    REMORA_RETURN_IF_ERROR(announce_step("after"));
+    REMORA_RETURN_IF_ERROR(session_.sleep_for(options_.duration));
+    REMORA_RETURN_IF_ERROR(announce_step("read-back"));
     meter.record_phase("after", result_["daemons"]);
     REMORA_ASSIGN_OR_RETURN(const Json fields, resume_reads_.get());
     result_.update(fields);

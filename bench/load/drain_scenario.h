@@ -12,6 +12,7 @@ struct DrainOptions {
   Shape shape;
   DevClusterOptions dev_cluster;
   bool is_aging_stores = false;
+  bool is_interactive = false;
   int concurrent_migration_count = 1;
   MigrationOptions migration;
   std::string destination;  // Empty selects a host without a member of the database.

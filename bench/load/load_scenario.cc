@@ -1,10 +1,8 @@
 #include "bench/load/load_scenario.h"
 
-#include <poll.h>
 #include <unistd.h>
 
 #include <filesystem>
-#include <iostream>
 
 #include "base/status_macros.h"
 #include "bench/load/state_file.h"
@@ -13,8 +11,6 @@
 
 namespace remora::bench {
 namespace {
-
-constexpr int kInputPollTimeoutMs = 10;
 
 // One per connection.
 using Machines = std::vector<VirtualMachine*>;
@@ -31,22 +27,6 @@ absl::StatusOr<Connection> connect_target(const Session& session, const Target& 
       const std::string uri,
       cluster.request_uri({"volume", "attach", target.volume_name, "--host", status.owner}));
   return session.connect(uri);
-}
-
-// Prints the prompt first. Returns kCancelled at the end of stdin. Unlike std::getline, it ends
-// when a guest fails.
-absl::StatusOr<std::string> read_command(Session& session) {
-  std::cout << "ok\n" << std::flush;
-  std::string line;
-  while (true) {
-    REMORA_RETURN_IF_ERROR(session.check_health());
-    pollfd request{.fd = STDIN_FILENO, .events = POLLIN};
-    if (poll(&request, 1, kInputPollTimeoutMs) <= 0) continue;
-    char character = 0;
-    if (read(STDIN_FILENO, &character, 1) != 1) return absl::CancelledError("end of stdin");
-    if (character == '\n') return line;
-    line += character;
-  }
 }
 
 absl::Status execute_command(const Session& session, VirtualMachine& machine,
@@ -69,7 +49,7 @@ absl::Status execute_command(const Session& session, VirtualMachine& machine,
 
 absl::Status serve_commands(Session& session, const Machines& machines) {
   while (true) {
-    REMORA_ASSIGN_OR_RETURN(const std::string command, read_command(session));
+    REMORA_ASSIGN_OR_RETURN(const std::string command, session.read_command("ok"));
     for (VirtualMachine* machine : machines) {
       REMORA_RETURN_IF_ERROR(execute_command(session, *machine, command));
     }
@@ -91,7 +71,7 @@ absl::Status run_workload(Session& session, const Machines& machines, const Load
     REMORA_RETURN_IF_ERROR(session.prefill(*machines.front(), options.workload));
   }
   session.prefault_heaps();
-  if (options.is_waiting_for_start) REMORA_RETURN_IF_ERROR(read_command(session).status());
+  if (options.is_waiting_for_start) REMORA_RETURN_IF_ERROR(session.read_command("ok").status());
   session.get_monitor().start_measured_phase("load");
   REMORA_RETURN_IF_ERROR(start_workloads(machines, options.workload));
   const absl::Status status = options.is_interactive ? serve_commands(session, machines)

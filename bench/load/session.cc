@@ -1,7 +1,10 @@
 #include "bench/load/session.h"
 
 #include <fmt/core.h>
+#include <poll.h>
+#include <unistd.h>
 
+#include <iostream>
 #include <random>
 
 #include "base/status_macros.h"
@@ -11,6 +14,7 @@ namespace remora::bench {
 namespace {
 
 constexpr std::chrono::milliseconds kHealthCheckInterval{10};
+constexpr int kInputPollTimeoutMs = 10;
 
 absl::Status sweep_volume(VirtualMachine& machine, Operation operation,
                           const WorkloadOptions& workload) {
@@ -111,6 +115,20 @@ absl::Status Session::sleep_for(Seconds duration) {
     std::this_thread::sleep_until(std::min(deadline, Clock::now() + kHealthCheckInterval));
   }
   return check_health();
+}
+
+absl::StatusOr<std::string> Session::read_command(const std::string& prompt) {
+  std::cout << prompt << '\n' << std::flush;
+  std::string line;
+  while (true) {
+    REMORA_RETURN_IF_ERROR(check_health());
+    pollfd request{.fd = STDIN_FILENO, .events = POLLIN};
+    if (poll(&request, 1, kInputPollTimeoutMs) <= 0) continue;
+    char character = 0;
+    if (read(STDIN_FILENO, &character, 1) != 1) return absl::CancelledError("end of stdin");
+    if (character == '\n') return line;
+    line += character;
+  }
 }
 
 absl::Status Session::run_phase(const std::string& name, Seconds duration) {

@@ -90,6 +90,8 @@ class Session {
   // start no phase are thread-safe while no machine is added.
   absl::Status check_health();
   absl::Status sleep_for(Seconds duration);
+  // Prints the line `prompt`, and returns the next line of stdin, or kCancelled at its end.
+  absl::StatusOr<std::string> read_command(const std::string& prompt);
   absl::Status run_phase(const std::string& name, Seconds duration);
   absl::Status warm_up(Seconds duration);
   // Evaluates `condition` every kStatusPollInterval, until the copy timeout after `start_time`. An

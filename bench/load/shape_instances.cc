@@ -43,6 +43,10 @@ absl::Status ShapeInstances::prepare_instances() {
     REMORA_RETURN_IF_ERROR(age_stores(session_, fillers));
   }
   // A member may have fallen behind, and its catch-up would distort the phase `before`.
+  return wait_for_copies();
+}
+
+absl::Status ShapeInstances::wait_for_copies() {
   return run_in_parallel(instances_, kConcurrentSweepCount, [&](const Instance& instance) {
     return session_.wait_for_copies(instance.volume_name);
   });

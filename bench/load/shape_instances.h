@@ -17,6 +17,7 @@ class ShapeInstances {
 
   // Creates and fills the volumes, ages the stores, and waits for the copies.
   absl::Status prepare_instances();
+  absl::Status wait_for_copies();
   absl::Status start_workloads();
   // Stops the workloads and checks every volume's content.
   absl::Status read_back();

@@ -156,10 +156,10 @@ Operation Workload::choose_operation() {
 }
 
 // Relative to the start of the range.
-uint64_t Workload::choose_offset() {
+uint64_t Workload::choose_offset(Distribution distribution) {
   const uint64_t range_bytes = options_.range.length_bytes;
   uint64_t offset = 0;
-  switch (options_.distribution) {
+  switch (distribution) {
     case Distribution::kZipf: {
       const uint64_t rank = zipf_.draw_rank(random_);
       const uint64_t index_in_extent = rank % extent_position_count_;
@@ -192,7 +192,8 @@ ByteRange Workload::choose_range(Operation operation) {
     return {offset,
             std::min({block_size, is_read ? block_size : kBlockBytes, volume_bytes_ - offset})};
   }
-  const uint64_t offset = choose_offset();
+  const uint64_t offset = choose_offset(
+      is_read && options_.has_uniform_reads ? Distribution::kUniform : options_.distribution);
   const uint64_t length = std::min(block_size, options_.range.length_bytes - offset);
   sequential_bytes_ += options_.stride_bytes != 0 ? options_.stride_bytes : length;
   return {options_.range.offset_bytes + offset, length};

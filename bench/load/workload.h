@@ -35,6 +35,7 @@ struct WorkloadOptions {
   uint64_t stride_bytes = 0;  // Offsets are multiples of it. Zero follows `block_sizes`.
   double unaligned_fraction = 0;
   Distribution distribution = Distribution::kZipf;
+  bool has_uniform_reads = false;  // `distribution` then applies only to the other requests.
   double zipf_exponent = 0.99;
   uint64_t zipf_extent_bytes = 0;  // Zero scatters each offset separately.
   ByteRange range;                 // A length of zero extends to the end of the volume.
@@ -87,7 +88,7 @@ class Workload {
 
   bool draw_event(double probability);
   Operation choose_operation();
-  uint64_t choose_offset();
+  uint64_t choose_offset(Distribution distribution);
   ByteRange choose_range(Operation operation);
   void schedule_next_arrival();
 
