@@ -55,6 +55,7 @@ add_subdirectory(src/cli)
 
 # Benchmarks.
 add_subdirectory(bench/load)
+add_subdirectory(bench/rig)
 add_subdirectory(bench/store)
 
 # Simulators, and the tests that run the product in them.

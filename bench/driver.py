@@ -45,12 +45,13 @@ def add_integer_options(parser: argparse.ArgumentParser, *options: tuple[str, in
                             help=f"{description} (default: {default})")
 
 
-def make_parser(module: str, description: str | None,
-                row_names: list[str]) -> argparse.ArgumentParser:
+def make_parser(module: str, description: str | None, row_names: list[str],
+                has_directory: bool = True) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog=f"python3 -m {module}", description=description)
     add = parser.add_argument
-    add("--directory", type=parse_existing_path, required=True,
-        help="parent directory of the clusters, on the device to measure")
+    if has_directory:
+        add("--directory", type=parse_existing_path, required=True,
+            help="parent directory of the clusters, on the device to measure")
     add("--output-directory", type=Path, required=True, help="receives the table and the JSON")
     add("--build", action="append", metavar="'DIR [DEV_UP_ARGUMENT...]'",
         help="a build directory; repeat to compare builds or settings (default: build/release)")
@@ -171,14 +172,22 @@ def collect_row_samples(options: argparse.Namespace, rows: Rows) -> Iterator[Sam
         raise BenchmarkError("\n".join(["these runs failed:", *failures]))
 
 
-def run_rows(parser: argparse.ArgumentParser, rows: Rows, repetition_count: int,
-             copy_timeout_s: int | None = None) -> None:
-    """The main function of a driver whose rows start their own clusters."""
-    parser.add_argument("--provisioning", choices=("preallocated", "thin"), default="preallocated")
+def add_row_options(parser: argparse.ArgumentParser, repetition_count: int,
+                    copy_timeout_s: int | None) -> None:
     add_integer_options(parser, ("--repetitions", repetition_count, "runs of each build"))
     if copy_timeout_s:
         add_integer_options(parser, ("--copy-timeout", copy_timeout_s,
                                      "seconds after which a copy counts as unfinished"))
-    options = parse_options(parser)
+
+
+def report_rows(options: argparse.Namespace, rows: Rows) -> None:
     report_samples(options.output_directory, collect_row_samples(options, rows),
                    lambda samples: format_ranges(samples, options.build, options.repetitions))
+
+
+def run_rows(parser: argparse.ArgumentParser, rows: Rows, repetition_count: int,
+             copy_timeout_s: int | None = None) -> None:
+    """The main function of a driver whose rows start their own clusters."""
+    parser.add_argument("--provisioning", choices=("preallocated", "thin"), default="preallocated")
+    add_row_options(parser, repetition_count, copy_timeout_s)
+    report_rows(parse_options(parser), rows)

@@ -36,6 +36,12 @@ def make_latency_figures(phases: Any) -> Iterator[Figure]:
         yield Figure(f"{name}, generator lateness p99 (ms)", during["lateness_p99_us"] / 1000)
 
 
+def make_result_figures(result: Any) -> Iterator[Figure]:
+    for field, label in RESULT_FIELDS.items():
+        if result.get(field) is not None:
+            yield Figure(label, result[field])
+
+
 def measure_shape(shape: str, run: Run) -> Iterator[Figure]:
     variation = VARIATIONS[(run.seed - 1) % len(VARIATIONS)] if run.options.vary else ""
     report = run.run_drain(f"--shape {shape} {variation} {run.options.drain_arguments}")
@@ -48,9 +54,7 @@ def measure_shape(shape: str, run: Run) -> Iterator[Figure]:
                      max(daemon.get("during_cores", 0) for daemon in daemons))
         yield Figure("peak daemon memory (MiB)",
                      max(daemon["peak_memory_mib"] for daemon in daemons))
-    for field, label in RESULT_FIELDS.items():
-        if result.get(field) is not None:
-            yield Figure(label, result[field])
+    yield from make_result_figures(result)
     if not report["passed"]:
         raise BenchmarkError(report["error"])
 

@@ -37,6 +37,12 @@ def measure_core_count(pids: Sequence[int], duration_s: float) -> float:
     return (sum(map(get_cpu_time_s, pids)) - start_cpu_s) / (time.monotonic() - start_time)
 
 
+def is_fully_replicated(status: Any) -> bool:
+    """`status` is the output of `volume show`."""
+    return (status["min_durable_copies"] or 0) >= COPY_COUNT and all(
+        member["completeness"] == 1 or member["role"] == "spare" for member in status["members"])
+
+
 @dataclasses.dataclass
 class System(abc.ABC):
     bench_path: Path
@@ -120,10 +126,7 @@ class Remora(System):
                 if process["name"].startswith("host")]
 
     def has_complete_copies(self, name: str) -> bool:
-        status = self.run_cli(f"volume show {name}")
-        return (status["min_durable_copies"] or 0) >= COPY_COUNT and all(
-            member["completeness"] == 1 or member["role"] == "spare"
-            for member in status["members"])
+        return is_fully_replicated(self.run_cli(f"volume show {name}"))
 
     def wait_for_copies(self, name: str) -> None:
         wait_until(lambda: self.has_complete_copies(name),

@@ -17,7 +17,7 @@ readonly min_core_count_for_concurrent_lanes=16
 # The lanes share the release preset, so it is built before they start.
 declare -rA release_targets=(
   [unit]=all
-  [integration]="remora remora-bench"
+  [integration]="remora remora-bench remora-rig"
   [faults]=remora
   [package]="remora remora-bench"
   [qemu]=remora

@@ -1,0 +1,81 @@
+"""A dev cluster on the rig. It uses only the CLI, the configuration and the metrics of a build."""
+
+import collections
+import json
+import re
+import urllib.request
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from bench.commands import DATA_TIMEOUT_S, make_command, run_command, run_remora
+from bench.real.cores import CoreLayout, ThreadPinner, make_pinned_command
+from bench.real.rig import (CLUSTER_DIRECTORY, HOSTS, SWITCH_ADDRESS, get_address,
+                            get_device_directory, make_host_command)
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+HTTP_PORT = 9400
+METRIC_PATTERN = re.compile(r'^remora_(\w+)\{(?:.*operation="(\w+)")?.*\} (\S+)$', re.MULTILINE)
+
+
+def get_metrics(host: str) -> dict[str, float]:
+    """Sums over all labels but `operation`, which becomes a suffix, as in `name:read`."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{get_address(host)}:{HTTP_PORT}/metrics", timeout=TIMEOUT_S) as reply:
+        text = reply.read().decode()
+    metrics: dict[str, float] = collections.defaultdict(float)
+    for name, operation, value in METRIC_PATTERN.findall(text):
+        metrics[f"{name}:{operation}" if operation else name] += float(value)
+    return metrics
+
+
+def update_configuration(host: str, settings: Mapping[str, object]) -> None:
+    """A value of None selects the daemon's default."""
+    path = CLUSTER_DIRECTORY / "config" / f"{host}.toml"
+    lines = [line for line in path.read_text().splitlines() if line.split(" ")[0] not in settings]
+    lines += [f"{key} = {json.dumps(value)}" for key, value in settings.items()
+              if value is not None]
+    path.write_text("\n".join(lines) + "\n")
+
+
+class RigCluster:
+    def __init__(self, cli_path: Path, layout: CoreLayout, capacities_bytes: Mapping[str, int],
+                 init_arguments: Sequence[str]) -> None:
+        self.cli_path = cli_path
+        self.layout = layout
+        # The balancer waits for the replacement delay too. It would even out the stores.
+        self.run_cli(
+            f"dev init --nodes {len(HOSTS)} --preallocate --capacity 32MiB "
+            f"--replacement-delay 3600 --address etcd={SWITCH_ADDRESS}:2379 "
+            f"--address placement={SWITCH_ADDRESS}:7399",
+            *(f"--address={host}={get_address(host)}:7400" for host in HOSTS), *init_arguments)
+        for host, reserved_cores in zip(HOSTS, layout.reserved):
+            update_configuration(host, {"capacity": capacities_bytes[host],
+                                        "data_directory": str(get_device_directory(host)),
+                                        "http_address": f"{get_address(host)}:{HTTP_PORT}",
+                                        "io_thread_count": len(reserved_cores) or None})
+        run_command(make_pinned_command(layout.shared,
+                                        self._make_restart_command("etcd placement")))
+        self.restart_hosts()
+
+    def run_cli(self, arguments: str, *suffix: object) -> Any:
+        return run_remora(self.cli_path, arguments, *suffix, "--cluster", CLUSTER_DIRECTORY)
+
+    def restart_hosts(self) -> None:
+        commands = [make_host_command(host, self.layout.shared + reserved_cores,
+                                      self._make_restart_command(host))
+                    for host, reserved_cores in zip(HOSTS, self.layout.reserved)]
+        with ThreadPoolExecutor(len(commands)) as executor:
+            list(executor.map(run_command, commands))
+        wait_until(lambda: all(get_metrics(host)["store_capacity_bytes"] for host in HOSTS),
+                   description="every store to open", timeout_s=DATA_TIMEOUT_S)
+
+    def pin_io_threads(self) -> None:
+        pids = {entry["name"]: entry["pid"] for entry in self.run_cli("dev status")["processes"]}
+        for host, reserved_cores in zip(HOSTS, self.layout.reserved):
+            if named_cores := {f"io{index}": core for index, core in enumerate(reserved_cores)}:
+                ThreadPinner(pids[host], named_cores, self.layout.shared).start_pinning()
+
+    def _make_restart_command(self, names: str) -> list[str]:
+        return make_command(self.cli_path, f"dev restart {names} --cluster", CLUSTER_DIRECTORY)
