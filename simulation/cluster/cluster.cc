@@ -17,7 +17,10 @@ PlacementInstance::PlacementInstance(Environment& environment, const Parameters&
       process_(environment.scheduler, fmt::format("placement{}", index)),
       network_(environment.fabric, process_, PeerIdentity{"placement", PeerRole::kAdministrator}),
       key_values_(environment.etcd, process_) {
-  process_.add_crash_handler([this](CrashKind /*kind*/) { service_.reset(); });
+  process_.add_crash_handler([this](CrashKind /*kind*/) {
+    service_.reset();
+    recovery_resumer_.reset();
+  });
 }
 
 void PlacementInstance::start_service() {
@@ -25,6 +28,7 @@ void PlacementInstance::start_service() {
   process_.restart();
   service_ = std::make_unique<PlacementService>(process_, network_, key_values_, options_);
   REMORA_CHECK(service_->start().ok());
+  recovery_resumer_.emplace(process_, network_, key_values_);
 }
 
 Cluster::Cluster(Environment& environment, Parameters initial_parameters)

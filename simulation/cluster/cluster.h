@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "placement/placement_service.h"
+#include "recovery/recovery_resumer.h"
 #include "simulation/cluster/host.h"
 
 namespace remora::sim {
@@ -29,6 +31,7 @@ class PlacementInstance {
   SimulatedNetwork network_;
   SimulatedKeyValueStore key_values_;
   std::unique_ptr<PlacementService> service_;
+  std::optional<recovery::RecoveryResumer> recovery_resumer_;
 };
 
 // The processes of one simulation.

@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include "metadata/keys.h"
+
 namespace remora::sim {
 namespace {
 
@@ -68,6 +70,11 @@ void Host::start_daemon() {
   options.process_ids = process_ids_;
   options.acknowledged_watermarks = acknowledged_watermarks_;
   options.listen_address = address_;
+  // The operator knows that no second machine has this name.
+  options.replaced_address = metadata::decode_value<proto::HostRecord>(
+                                 environment_.etcd.read(metadata::get_host_key(get_name())))
+                                 .value_or(proto::HostRecord())
+                                 .address();
   NodeThreads threads{.control = {process_, network_}, .bulk = {bulk_loop_, network_}};
   for (ThreadLoop& loop : io_loops_) threads.io.push_back({loop, network_});
   node_ = std::make_unique<Node>(std::move(threads), key_values_, directories, exporter_,

@@ -35,15 +35,19 @@ void MetadataLoss::check_generation(const KeyValue& change) {
   if (change.key != metadata::kGenerationKey) return;
   const proto::Generation generation = metadata::decode_generation(change).record;
   spdlog::info("generation: {}", generation.ShortDebugString());
-  if (!generation.is_frozen()) return check_rebuilt_records();
+  if (!generation.is_frozen()) return check_rebuilt_records(generation);
   freeze_time_ = environment_.scheduler.get_time();
-  is_partial_ = !absent_hosts_.empty();
+  is_partial_ = std::ranges::any_of(generation.running_recovery().lost_hosts(),
+                                    [this](const std::string& host) {
+                                      return !cluster_.get_host(host).is_lost();
+                                    }) ||
+                !absent_hosts_.empty();
   if (is_partial_) cluster_.monitor.clear_confirmed_changes();
   if (is_pending_) return;
   environment_.report_violation("intact metadata frozen: cause={}", generation.cause());
 }
 
-void MetadataLoss::check_rebuilt_records() {
+void MetadataLoss::check_rebuilt_records(const proto::Generation& generation) {
   bool lacks_store = false;
   for (const auto& host : cluster_.hosts) {
     for (const auto& device : host->get_devices()) {
@@ -54,6 +58,7 @@ void MetadataLoss::check_rebuilt_records() {
   }
   if (is_partial_ || lacks_store) cluster_.monitor.clear_confirmed_changes();
   cluster_.monitor.check_confirmed_changes();
+  is_partial_ |= !generation.lists_sealed_replicas();  // A host has failed during the seal.
   cluster_.monitor.handle_recovery(is_partial_);
   for (const MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
     if (!is_partial_ && volume->record.has_missing_proof() &&
@@ -128,7 +133,7 @@ void MetadataLoss::restore_backup(const KeyValueService::Backup& backup) {
   environment_.etcd.restore_backup(backup);
 }
 
-void MetadataLoss::start_recovery(bool is_killed) {
+void MetadataLoss::create_recovery() {
   is_pending_ = true;
   recovery::RecoveryOptions options{.backup = metadata_backup_};
   options.declarations = {.lost_hosts = absent_hosts_, .accepted_volumes = accepted_volumes_};
@@ -143,6 +148,21 @@ void MetadataLoss::start_recovery(bool is_killed) {
   }
   key_values_.get_options() = cluster_.placements.front()->get_key_values().get_options();
   recovery_.emplace(process_, network_, key_values_, std::move(options));
+}
+
+bool MetadataLoss::run_partial_recovery(std::set<std::string> absent_hosts) {
+  absent_hosts_ = std::move(absent_hosts);
+  create_recovery();
+  std::optional<bool> has_succeeded;
+  recovery_->start([&](const auto& report) { has_succeeded = report.ok(); });
+  std::ignore = cluster_.run_until([&] { return has_succeeded.has_value(); }, 60s);
+  recovery_.reset();
+  absent_hosts_.clear();
+  return has_succeeded.value_or(false);
+}
+
+void MetadataLoss::start_recovery(bool is_killed) {
+  create_recovery();
   recovery_->start([this](const auto& report) { finish_recovery(report); });
   if (!is_killed) return;
   timer_.start(environment_.get_random().draw_duration(1s, kMaxRunDuration), [this] {

@@ -25,6 +25,9 @@ class MetadataLoss {
   void start_recovery(bool is_killed = false);
   // The next recovery runs with `--lost host`, and is repeated without.
   void declare_absent(const std::string& host) { absent_hosts_.insert(host); }
+  // Runs one recovery with `--lost` for `absent_hosts`, and does not repeat it. Returns whether it
+  // has succeeded.
+  [[nodiscard]] bool run_partial_recovery(std::set<std::string> absent_hosts);
   void kill_recovery() { recovery_.reset(); }
   void accept_volume(const std::string& name) { accepted_volumes_.insert(name); }
   // Follows docs/recovery.md for stores that the recovery has not seen, and for their volumes.
@@ -33,12 +36,13 @@ class MetadataLoss {
   bool is_pending() const { return is_pending_; }
 
  private:
+  void create_recovery();
   void back_up_metadata();
   void schedule_absences(Duration loss_delay);
   void end_absences();
   void schedule_repetition();
   void check_generation(const KeyValue& change);
-  void check_rebuilt_records();
+  void check_rebuilt_records(const proto::Generation& generation);
   // True if the store is undamaged and etcd has its watermark, so that it needs no --force.
   bool is_store_verifiable(const Host& host, const std::string& path) const;
   // Counts the hosts with a counted member that the last recovery must have surveyed.

@@ -1,6 +1,5 @@
 // Scripted losses of etcd's data. Random seeds cover them too, with other faults.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
@@ -343,14 +342,13 @@ TEST_P(MetadataLossTest, RecoveryOutlastsAnOutageOfEtcdAfterItsSeal) {
   spare->get_process().pause();
   ASSERT_TRUE(simulation->run_for(100ms));
   get_etcd().set_available(false);
-  ASSERT_TRUE(simulation->run_for(40s));
+  ASSERT_TRUE(simulation->run_for(150s));
   spare->get_process().resume();
   get_etcd().set_available(true);
   EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 60s));
   EXPECT_EQ(cluster->environment.counters["command: recover failed"], 0);
 }
 
-// Known issue N7.
 TEST_P(MetadataLossTest, GuestResumesAfterARecoveryIsKilledPastItsSeal) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   simulation->get_metadata_loss().start_recovery();
@@ -359,10 +357,26 @@ TEST_P(MetadataLossTest, GuestResumesAfterARecoveryIsKilledPastItsSeal) {
   ASSERT_TRUE(simulation->run_for(100ms));
   simulation->get_metadata_loss().kill_recovery();
   spare->get_process().resume();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 60s)),
-                          "run_request");
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 60s));
   recover_metadata();
-  EXPECT_TRUE(wait_for_write(10s));
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(MetadataLossTest, GuestResumesAfterARecoveryIsKilledAndAHostFails) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  simulation->get_metadata_loss().start_recovery();
+  ASSERT_TRUE(cluster->run_until([&] { return is_frozen(); }, 10s));
+  spare->get_process().pause();
+  ASSERT_TRUE(simulation->run_for(100ms));
+  simulation->get_metadata_loss().kill_recovery();
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 90s));
+}
+
+TEST_P(MetadataLossTest, PlacementServiceStartsNoRecoveryByItself) {
+  start_quiet_cluster(4);
+  restore_backup({});
+  ASSERT_TRUE(simulation->run_for(60s));
+  EXPECT_TRUE(is_frozen());
 }
 
 TEST_P(MetadataLossTest, RecoveryWaitsForAnAbsentMount) {

@@ -1,6 +1,4 @@
 // A host that was cut off while its guest's volume was deleted.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -8,7 +6,6 @@ namespace {
 
 class MissedDeletionTest : public IdleClusterFixture {};
 
-// G45: the recovery cannot tell the deleted volume from one that only the lost host knows.
 TEST_P(MissedDeletionTest, GuestFailsAfterARecoveryWithoutAHost) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   owner->get_process().pause();
@@ -24,7 +21,7 @@ TEST_P(MissedDeletionTest, GuestFailsAfterARecoveryWithoutAHost) {
   ASSERT_NO_FATAL_FAILURE(recover_metadata());
   const bool has_failed_request = cluster->run_until(
       [&] { return cluster->environment.counters["guest: failed request"] > 0; }, 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_failed_request) << "G45", "G45");
+  EXPECT_TRUE(has_failed_request);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, MissedDeletionTest, testing::Range<uint64_t>(1, 5));

@@ -176,10 +176,10 @@ TEST_P(OrphanScenarioTest, RestartDeletesTheReplicaOfAnUnfinishedVolumeMarker) {
 
 // The forced deletion is refused until the lost hosts are replaced.
 TEST_P(OrphanScenarioTest, RevivedVolumeIsDeletedAfterTwoHostsAreLost) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
   const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
-  first_peer->get_process().crash();
   ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  first_peer->get_process().crash();
   ASSERT_TRUE(run_command(Command::kDelete, *owner));
   ASSERT_TRUE(simulation->run_for(1s));
   for (Host* host : {owner, second_peer}) {

@@ -122,6 +122,8 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   config.node.domain = metadata::normalize_domain(config.node.domain);
   file.read_string("listen_address", kRequired, config.node.listen_address,
                    validate_listen_address);
+  file.read_string("replaced_address", kOptional, config.node.replaced_address,
+                   validate_listen_address);
   std::vector<std::string> directories;
   std::vector<uint64_t> capacities;
   file.read_paths("data_directory", directories);

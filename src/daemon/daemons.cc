@@ -34,6 +34,7 @@
 #include "os/process.h"
 #include "os/supervision.h"
 #include "placement/state/etcd_probe.h"
+#include "recovery/recovery_resumer.h"
 
 namespace remora {
 namespace {
@@ -404,6 +405,8 @@ absl::Status run_placement(const std::filesystem::path& config_path) {
                                                     daemon->get_etcd(),
                                                     config.placement.listen_address);
       });
+  recovery::RecoveryResumer recovery_resumer(daemon->get_reactor(), daemon->get_network(),
+                                             daemon->get_etcd());
   daemon->finish_start(service.start());
   daemon->run_until([&] { return daemon->must_exit(); });
   if (daemon->get_start_status().ok()) spdlog::info("stopping on a signal");

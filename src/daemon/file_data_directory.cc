@@ -54,13 +54,18 @@ absl::StatusOr<std::optional<proto::Superblock>> read_superblock(
   return *std::move(superblock);
 }
 
+// Version 0.4.1 used the three fields that are zero. The list of removed hosts ends at the first
+// word that is no hexadecimal number.
 std::string encode_label(const DirectoryLabel& label) {
-  std::string text =
-      fmt::format("{} {:016x} {:016x} {:016x} {:x} {:x} {:x} {:x}", label.watermark_revision,
-                  label.generation_id, label.cluster_id, label.store_id, label.host_count,
-                  label.rolled_back_store_id, label.lost_store_digest, label.replacement_revision);
+  std::string text = fmt::format("{} {:016x} {:016x} {:016x} 0 {:x} 0 0", label.watermark_revision,
+                                 label.generation_id, label.cluster_id, label.store_id,
+                                 label.rolled_back_store_id);
   for (const auto& [revision, name] : label.removed_hosts) {
     text += fmt::format(" {:x} {}", revision, name);
+  }
+  text += fmt::format(" generations {:x}", label.sealed_generation_id);
+  for (const auto& [number, id] : label.generation_ids) {
+    text += fmt::format(" {:x} {:x}", number, id);
   }
   return text + "\n";
 }
@@ -70,15 +75,19 @@ DirectoryLabel parse_label(const std::string& text) {
   DirectoryLabel label;
   uint64_t store_id = 0;
   uint64_t rolled_back_store_id = 0;
+  uint64_t unused = 0;
   std::istringstream stream(text);
   stream >> label.watermark_revision >> std::hex >> label.generation_id >> label.cluster_id >>
-      store_id >> label.host_count >> rolled_back_store_id >> label.lost_store_digest >>
-      label.replacement_revision;
+      store_id >> unused >> rolled_back_store_id >> unused >> unused;
   label.rolled_back_store_id = StoreId(rolled_back_store_id);
   label.store_id = StoreId(store_id);
   for (RemovedHosts::value_type host; stream >> host.first >> host.second;) {
     label.removed_hosts.insert(host);
   }
+  stream.clear();
+  if (std::string word; !(stream >> word) || word != "generations") return label;
+  stream >> label.sealed_generation_id;
+  for (uint64_t number = 0, id = 0; stream >> number >> id;) label.generation_ids[number] = id;
   return label;
 }
 

@@ -44,9 +44,39 @@ class FileDataDirectoryTest : public testing::Test {
     });
   }
 
+  DirectoryLabel read_label(DataDirectory& directory) {
+    std::optional<DirectoryLabel> label;
+    directory.inspect([&](const auto& state) { label = state.value().label; });
+    REMORA_CHECK(run_until(*reactor, [&] { return label.has_value(); }));
+    return *label;
+  }
+
   TemporaryDirectory parent;
   std::unique_ptr<Reactor> reactor = Reactor::create({.poll_duration = 0ms}).value();
 };
+
+TEST_F(FileDataDirectoryTest, ReadsTheLabelOfTheLastReleaseAndItsOwn) {
+  std::filesystem::create_directory(parent.get_path("store"));
+  std::ofstream(parent.get_path("store/watermark-revision"))
+      << "17 a b c 5 d e f 10 face 11 host2\n";
+  const auto directory =
+      create_file_data_directory(*reactor, {parent.get_path("store"), 128 * kMiB}, {});
+  DirectoryLabel label{.watermark_revision = 17,
+                       .generation_id = 0xa,
+                       .cluster_id = 0xb,
+                       .store_id = StoreId(0xc),
+                       .rolled_back_store_id = StoreId(0xd),
+                       .removed_hosts = {{0x10, "face"}, {0x11, "host2"}}};
+  EXPECT_EQ(read_label(*directory), label);
+
+  label.removed_hosts.emplace(0x12, "generations");
+  label.sealed_generation_id = UINT64_MAX;
+  label.generation_ids = {{1, 0}, {16, UINT64_MAX}};
+  bool is_written = false;
+  directory->write_label(label, [&](const absl::Status& status) { is_written = status.ok(); });
+  ASSERT_TRUE(run_until(*reactor, [&] { return is_written; }));
+  EXPECT_EQ(read_label(*directory), label);
+}
 
 // A6. StoreSlot retries after kResourceExhausted.
 TEST_F(FileDataDirectoryTest, OpeningAtTheDescriptorLimitFailsWithARetriedCode) {

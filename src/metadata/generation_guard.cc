@@ -206,7 +206,8 @@ void GenerationGuard::handle_result(Request request, TransactionResult result) {
   for (KeyValue& entry : result.current) {
     entry.revision = tag_revision(generation.record.number(), entry.revision);
   }
-  const std::string loss = generation.record.is_frozen() ? "" : describe_loss(request, result);
+  const std::string loss =
+      generation.record.is_frozen() ? "" : describe_loss(request, result, generation.record);
   if (!loss.empty() && is_read_only(request.transaction)) {
     request.transaction.deletes.push_back(get_barrier_key());
     return send_request(std::move(request));
@@ -224,8 +225,10 @@ void GenerationGuard::handle_result(Request request, TransactionResult result) {
   request.done(std::move(result));
 }
 
-std::string GenerationGuard::describe_loss(const Request& request,
-                                           const TransactionResult& result) const {
+std::string GenerationGuard::describe_loss(const Request& request, const TransactionResult& result,
+                                           const proto::Generation& generation) const {
+  if (generation.number() == get_generation() && generation.id() != generation_.record.id())
+    return fmt::format("a recovery without it has repeated generation {}", generation.number());
   if (result.is_restored) return "etcd was restored from a snapshot";
   const Revision min_revision =
       std::max(request.min_store_revision, tag_revision(required_generation_, 1));

@@ -17,12 +17,12 @@ Versioned<proto::Generation> decode_generation(const KeyValue& entry);
 // A daemon's view of etcd, in which an etcd that has lost data is unavailable.
 //
 // Each read and transaction also checks the generation key, atomically, and revisions include the
-// generation. etcd has lost data if its revision is below that of an earlier result, or if a
-// condition finds a key older than expected. etcd can return a stale read, so a read that shows a
-// loss is repeated through its Raft log. If that confirms the loss, the guard freezes the
-// generation, which also stops the daemons that cannot tell. Until a recovery opens the next one,
-// requests fail with kUnavailable and watches are silent; afterwards each watch starts with a
-// snapshot.
+// generation. etcd has lost data if its revision is below that of an earlier result, if a
+// condition finds a key older than expected, or if its generation has the known number with another
+// id. etcd can return a stale read, so a read that shows a loss is repeated through its Raft log.
+// If that confirms the loss, the guard freezes the generation, which also stops the daemons that
+// cannot tell. Until a recovery opens the next one, requests fail with kUnavailable and watches are
+// silent; afterwards each watch starts with a snapshot.
 class GenerationGuard final : public KeyValueStore {
  public:
   // `on_disruption` runs regularly while get_status() is an error, and when the generation changes.
@@ -37,7 +37,7 @@ class GenerationGuard final : public KeyValueStore {
   bool has_outdated_watches() const;
   // The last open generation that a request has found.
   uint64_t get_generation() const { return generation_.record.number(); }
-  uint64_t get_generation_id() const { return generation_.record.id(); }
+  const proto::Generation& get_generation_record() const { return generation_.record; }
   uint64_t get_required_generation() const { return required_generation_; }
   // From now on a lower generation counts as a loss of data, also for requests in flight.
   void require_generation(uint64_t generation);
@@ -77,7 +77,8 @@ class GenerationGuard final : public KeyValueStore {
   void send_request(Request request);
   void handle_result(Request request, TransactionResult result);
   void handle_confirmed_loss(const std::string& cause);
-  std::string describe_loss(const Request& request, const TransactionResult& result) const;
+  std::string describe_loss(const Request& request, const TransactionResult& result,
+                            const proto::Generation& generation) const;
   void freeze_generation(Versioned<proto::Generation>& generation, const std::string& cause);
   void write_freeze(const Versioned<proto::Generation>& generation);
   void suspend_use(const std::string& cause);

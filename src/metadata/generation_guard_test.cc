@@ -14,9 +14,10 @@ class GenerationGuardTest : public testing::Test {
   Revision put(const std::string& key, const std::string& value = "") {
     return etcd.execute({.puts = {{key, value}}})->revision;
   }
-  void open_generation(uint64_t number) {
+  void open_generation(uint64_t number, uint64_t id = 0) {
     proto::Generation generation;
     generation.set_number(number);
+    generation.set_id(id);
     put(kGenerationKey, encode_value(generation));
   }
   bool is_frozen() const { return decode_generation(etcd.read(kGenerationKey)).record.is_frozen(); }
@@ -55,6 +56,16 @@ TEST_F(GenerationGuardTest, ChangesNothingInGenerationZero) {
   EXPECT_EQ(swap("a", revision)->revision, revision + 1);
   EXPECT_EQ(swap("a", revision)->current.at(0).value, "swapped");
   EXPECT_EQ(etcd.read(kGenerationKey).revision, 0);
+}
+
+TEST_F(GenerationGuardTest, FreezesAGenerationWithTheKnownNumberAndAnotherId) {
+  open_generation(1, /*id=*/101);
+  ASSERT_TRUE(read("a").ok());
+  open_generation(1, /*id=*/102);
+  EXPECT_THAT(read("a").status().ToString(), testing::HasSubstr("has repeated generation 1"));
+  EXPECT_TRUE(is_frozen());
+  open_generation(2, /*id=*/201);
+  EXPECT_TRUE(read("a").ok());
 }
 
 // L19.

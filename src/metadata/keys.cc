@@ -42,8 +42,8 @@ std::string get_address_key(std::string_view host) {
   return fmt::format("{}{}/address", kOrderPrefix, host);
 }
 
-std::string get_replaced_store_key(std::string_view host) {
-  return fmt::format("{}{}/replaced-store", kOrderPrefix, host);
+std::string get_unread_cluster_id_key(std::string_view host) {
+  return fmt::format("{}{}/unread-cluster-id", kOrderPrefix, host);
 }
 
 std::string get_omitted_volumes_key(std::string_view host) {
@@ -81,6 +81,13 @@ bool is_address_key(std::string_view key) {
 bool is_tombstone_key(std::string_view key) {
   return key.starts_with(kOrderPrefix) && parse_trailing_id(key) &&
          key.substr(0, key.size() - kIdDigitCount).ends_with("/tombstones/");
+}
+
+std::string_view get_order_host(std::string_view key) {
+  if (!key.starts_with(kOrderPrefix)) return {};
+  key.remove_prefix(std::string_view(kOrderPrefix).size());
+  const size_t end = key.find('/');
+  return end == std::string_view::npos ? std::string_view() : key.substr(0, end);
 }
 
 std::string_view get_trailing_name(std::string_view key) { return key.substr(key.rfind('/') + 1); }

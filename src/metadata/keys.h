@@ -5,9 +5,10 @@
 //   orders/HOST/tombstones/REPLICA_ID    Tombstone       placement, any host
 //   orders/HOST/attachments/VOLUME_ID    Attachment      placement, any host
 //   orders/placement/events/TIME-ID      Event           placement, any host
+//   orders/placement/commands/SLOT       (empty)         placement, any host
 //   orders/HOST/address                  HostRecord      that host, while frozen
 //   orders/HOST/omitted-volumes          (empty)         a recovery
-//   orders/HOST/replaced-store           (empty)         a recovery
+//   orders/HOST/unread-cluster-id        (empty)         a recovery
 //   orders/.generation                   Generation      placement, any host
 //   orders/.cluster-id                   ClusterIdentity  placement, any host
 //   orders/.raft-index                   (decimal)       placement, any host
@@ -23,6 +24,7 @@
 //   deletions/SLOT                       VolumeDeletion  placement, a recovery
 //   cluster                              (its name)      set-up, in an external etcd
 //   revocations/KEY_ID                   (empty)         set-up
+//   recovery                             (empty)         a recovery, under its lease
 //   leader                               Leader          placement
 //   succession                           (text)          placement
 //
@@ -60,6 +62,7 @@ inline constexpr const char* kRevocationPrefix = "/remora/v1/revocations/";
 inline constexpr const char* kMaintenanceKey = "/remora/v1/maintenance";
 inline constexpr const char* kCopyLimitsKey = "/remora/v1/copy-limits";
 inline constexpr const char* kLeaderKey = "/remora/v1/leader";
+inline constexpr const char* kRecoveryLeaseKey = "/remora/v1/recovery";
 // See placement/succession.h.
 inline constexpr const char* kSuccessionKey = "/remora/v1/succession";
 
@@ -73,11 +76,11 @@ std::string get_removed_host_key(std::string_view host);
 std::string get_watermark_key(std::string_view host);
 // Exists if a recovery has found the store listed, but could not read its cluster id.
 std::string get_unsurveyed_store_key(StoreId store);
+// Exists if a recovery without `host` has found no cluster id at all.
+std::string get_unread_cluster_id_key(std::string_view host);
 std::string get_address_key(std::string_view host);
 // Exists if the last recovery may have omitted volumes that `host` serves.
 std::string get_omitted_volumes_key(std::string_view host);
-// Exists if the last recovery lacked hosts, and found that `host` may have lost a store.
-std::string get_replaced_store_key(std::string_view host);
 std::string get_tombstone_prefix(std::string_view host);
 std::string get_tombstone_key(std::string_view host, ReplicaId replica);
 std::string get_attachment_prefix(std::string_view host);
@@ -87,6 +90,8 @@ std::string get_event_key(int64_t unix_time_us, uint64_t recorder_id);
 
 bool is_address_key(std::string_view key);
 bool is_tombstone_key(std::string_view key);
+// Returns the HOST of a key under orders/HOST/, and otherwise nothing.
+std::string_view get_order_host(std::string_view key);
 // Returns what follows the last '/' of `key`.
 std::string_view get_trailing_name(std::string_view key);
 // Returns nothing unless the trailing name is 16 hexadecimal digits.

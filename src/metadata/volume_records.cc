@@ -5,19 +5,22 @@
 
 #include "base/check.h"
 #include "metadata/encoding.h"
+#include "metadata/generation.h"
 #include "metadata/keys.h"
 #include "proto/recovery.pb.h"
 
 namespace remora::metadata {
 namespace {
 
-void add_tombstones(const proto::VolumeRecord& current, const proto::VolumeRecord& next,
-                    Transaction& transaction) {
+void add_tombstones(const proto::VolumeRecord& current, Revision revision,
+                    const proto::VolumeRecord& next, Transaction& transaction) {
   proto::Tombstone tombstone;
   tombstone.set_volume_id(current.id());
   if (next.id() != 0) {
     tombstone.mutable_last_record()->set_opened_epoch(current.opened_epoch());
     *tombstone.mutable_last_record()->mutable_ends() = current.ends();
+  } else {
+    tombstone.set_deletion_revision(revision + 1);
   }
   for (const proto::Member& member : current.members()) {
     const ReplicaId replica(member.replica_id());
@@ -90,7 +93,7 @@ Transaction make_volume_transaction(const VersionedVolume& current,
   const auto& empty_record = proto::VolumeRecord::default_instance();
   const proto::VolumeRecord& before = is_creation ? empty_record : current.record;
   const proto::VolumeRecord& after = next != nullptr ? *next : empty_record;
-  add_tombstones(before, after, transaction);
+  add_tombstones(before, current.revision, after, transaction);
   update_attachment_keys(before, after, transaction);
   return transaction;
 }
@@ -100,6 +103,11 @@ Transaction::Put make_deletion_put(VolumeId volume, Revision revision) {
   deletion.set_volume_id(volume.value());
   deletion.set_revision(revision);
   return {get_deletion_key(volume), encode_value(deletion)};
+}
+
+Revision get_last_revision(const proto::VersionedRecord& copy) {
+  const Epoch epoch(std::max(copy.record().epoch(), copy.claim().epoch()));
+  return std::max(copy.revision(), tag_revision(get_generation(epoch), 1));
 }
 
 const proto::Member* find_member(const proto::VolumeRecord& record, ReplicaId replica) {

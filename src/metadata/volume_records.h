@@ -28,6 +28,9 @@ Transaction make_volume_transaction(const VersionedVolume& current,
                                     const proto::VolumeRecord* next);
 // Records that `volume` was deleted after each of its records below `revision`.
 Transaction::Put make_deletion_put(VolumeId volume, Revision revision);
+// Returns a revision at which the volume of `copy` has existed. A claim has only that of its
+// generation's start.
+Revision get_last_revision(const proto::VersionedRecord& copy);
 
 // Returns the attachment that owns or claims the record's epoch.
 inline const proto::Attachment& get_owner(const proto::VolumeRecord& record) {

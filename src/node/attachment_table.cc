@@ -5,8 +5,8 @@
 #include "base/parallel.h"
 #include "io/switchover_listener.h"
 #include "metadata/keys.h"
-#include "metadata/read_transaction.h"
 #include "metadata/serials.h"
+#include "node/absent_volume.h"
 #include "node/statistics.h"
 
 namespace remora {
@@ -50,7 +50,7 @@ AttachmentTable::AttachmentTable(HostContext& host, Exporter& exporter, Callback
 void AttachmentTable::handle_watch_update(const WatchUpdate& update) {
   if (update.is_snapshot) {
     for (const auto& [id, entry] : entries_) refresh_volume(entry.attachment->get_volume_id());
-    for (const auto& [id, revision] : omission_revisions_) refresh_volume(id);
+    for (const VolumeId id : omitted_volumes_) refresh_volume(id);
   }
   for (const KeyValue& change : update.changes) {
     if (const auto id = metadata::parse_trailing_id(change.key)) refresh_volume(VolumeId(*id));
@@ -97,53 +97,50 @@ void AttachmentTable::load_volume(VolumeId id, ResultCallback<metadata::Versione
       }));
 }
 
-// If no volume was deleted since the last recovery, that has omitted this one. Its guest then waits
-// for a recovery with the volume's hosts. The previous daemon's connections stay suspended,
-// unless their attachments had ended.
+// The guest of an omitted volume waits for a recovery with the volume's hosts. The previous
+// daemon's connections stay suspended, unless their attachments had ended.
 void AttachmentTable::confirm_deletion(VolumeId id, const absl::Status& not_found,
                                        ResultCallback<metadata::VersionedVolume> done) {
-  host_.key_values.execute(
-      metadata::make_read_transaction(
-          {metadata::kLastDeletionKey, metadata::kGenerationKey, metadata::get_volume_key(id)}),
-      lifetime_.guard([=, this, done = std::move(done)](const auto& result) mutable {
-        if (!result.ok()) return done(result.status());
-        // A recovery may have restored the record between the two reads.
-        if (result->current.at(2).revision != 0) return load_volume(id, std::move(done));
-        const Revision generation_revision = result->current.at(1).revision;
-        const bool is_deleted = result->current.at(0).revision >= generation_revision &&
-                                !was_omitted_at(id, generation_revision);
-        const auto has_guest = [&] {
-          return has_guest_export(id) || has_active_suspended_attachment(id);
-        };
-        if (is_deleted || !has_guest()) {
-          open_deleted_attachments(id);
-          reconcile_volume(id, not_found);
-        }
-        // Also for an ended attachment, because the guest of a migration's source may resume.
-        if (!is_deleted && has_guest()) record_omission(id, generation_revision);
-        done(not_found);
-      }));
+  auto handle_absence = [=, this,
+                         done = std::move(done)](const absl::StatusOr<Absence>& absence) mutable {
+    if (!absence.ok()) return done(absence.status());
+    if (*absence == Absence::kRestored) return load_volume(id, std::move(done));
+    const bool is_deleted = *absence == Absence::kDeleted;
+    const auto has_guest = [&] {
+      return has_guest_export(id) || has_active_suspended_attachment(id);
+    };
+    if (is_deleted || !has_guest()) {
+      open_deleted_attachments(id);
+      reconcile_volume(id, not_found);
+    }
+    // Also for an ended attachment, because the guest of a migration's source may resume.
+    if (!is_deleted && has_guest() && omitted_volumes_.insert(id).second)
+      spdlog::warn("volume {:016x} has a guest here, but a recovery has omitted it", id);
+    done(not_found);
+  };
+  explain_absence(host_.key_values, find_attached_volume(id),
+                  lifetime_.guard(std::move(handle_absence)));
 }
 
-void AttachmentTable::record_omission(VolumeId id, Revision generation_revision) {
-  if (std::exchange(omission_revisions_[id], generation_revision) != generation_revision)
-    spdlog::warn("volume {:016x} has a guest here, but a recovery has omitted it", id);
+// Returns the newest record that this daemon or the previous one has read.
+proto::AttachedVolume AttachmentTable::find_attached_volume(VolumeId id) const {
+  std::vector<proto::AttachedVolume> volumes = list_attached_volumes();
   for (const auto& [attachment_id, suspended] : exporter_.list_suspended_attachments()) {
-    if (suspended.volume_id != id) continue;
-    proto::AttachmentRestartState state = parse_restart_state(suspended);
-    state.set_omission_revision(generation_revision);
-    exporter_.set_suspended_state(attachment_id, state.SerializeAsString());
+    volumes.push_back(parse_restart_state(suspended).volume());
   }
+  proto::AttachedVolume newest;
+  newest.set_id(id.value());
+  for (const proto::AttachedVolume& volume : volumes) {
+    if (volume.id() == id.value() && volume.revision() > newest.revision()) newest = volume;
+  }
+  return newest;
 }
 
-// Only a recovery restores a record, so later deletions in that generation are of other volumes.
-bool AttachmentTable::was_omitted_at(VolumeId id, Revision generation_revision) const {
-  if (omission_revisions_.contains(id)) return omission_revisions_.at(id) == generation_revision;
-  return generation_revision != 0 &&
-         std::ranges::any_of(exporter_.list_suspended_attachments(), [&](const auto& entry) {
-           return entry.second.volume_id == id &&
-                  parse_restart_state(entry.second).omission_revision() == generation_revision;
-         });
+std::vector<proto::AttachedVolume> AttachmentTable::list_attached_volumes() const {
+  std::vector<proto::AttachedVolume> volumes;
+  volumes.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_) volumes.push_back(*entry.volume);
+  return volumes;
 }
 
 bool AttachmentTable::has_guest_export(VolumeId id) const {
@@ -160,7 +157,7 @@ bool AttachmentTable::has_active_suspended_attachment(VolumeId id) const {
 
 void AttachmentTable::reconcile_volume(VolumeId id,
                                        const absl::StatusOr<metadata::VersionedVolume>& volume) {
-  if (volume.ok() || absl::IsNotFound(volume.status())) omission_revisions_.erase(id);
+  if (volume.ok() || absl::IsNotFound(volume.status())) omitted_volumes_.erase(id);
   if (volume.ok()) open_attachments(volume->record);
   if (absl::IsNotFound(volume.status())) exporter_.close_suspended_connections(id);
   for (auto& [attachment_id, entry] : entries_) {
@@ -202,6 +199,8 @@ void AttachmentTable::open_deleted_attachments(VolumeId volume_id) {
 }
 
 void AttachmentTable::apply_settings(Entry& entry, const metadata::VersionedVolume& volume) {
+  if (volume.revision > entry.volume->revision())
+    *entry.volume = describe_attached_volume(volume.record, volume.revision);
   if (!entry.guest_export || volume.revision <= entry.settings_revision) return;
   if (std::exchange(entry.has_placeholder_name, false)) {
     entry.guest_export->set_name(volume.record.name());
@@ -237,9 +236,11 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
   // An export's destruction reports disconnections, also in this table's destructor.
   auto request_record =
       lifetime_.guard([this, volume_id = VolumeId(record.id())] { refresh_volume(volume_id); });
-  Entry entry{.attachment = std::make_unique<Attachment>(
-                  host_, identity, record, std::move(request_record),
-                  [this, id](const auto& volume) { apply_settings(entries_.at(id), volume); })};
+  Entry entry{
+      .volume = std::make_unique<proto::AttachedVolume>(describe_attached_volume(record, 0)),
+      .attachment = std::make_unique<Attachment>(
+          host_, identity, record, std::move(request_record),
+          [this, id](const auto& volume) { apply_settings(entries_.at(id), volume); })};
   entry.reporter = std::make_unique<OwnershipReporter>(*entry.attachment, events_, record);
   if (!identity.is_internal()) {
     entry.device = std::make_unique<ThrottledDevice>(
@@ -260,13 +261,12 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
           record.has_predecessor())
         listener->handle_earlier_switchover(identity.vm().uuid());
     }
-    entry.guest_export->set_attachment_reader([this, &attachment = *entry.attachment] {
-      const VolumeId volume_id = attachment.get_volume_id();
-      proto::AttachmentRestartState state = attachment.make_restart_state();
-      if (omission_revisions_.contains(volume_id))
-        state.set_omission_revision(omission_revisions_.at(volume_id));
-      return SuspendedAttachment{volume_id, state.SerializeAsString()};
-    });
+    entry.guest_export->set_attachment_reader(
+        [&attachment = *entry.attachment, &volume = *entry.volume] {
+          proto::AttachmentRestartState state = attachment.make_restart_state();
+          *state.mutable_volume() = volume;
+          return SuspendedAttachment{attachment.get_volume_id(), state.SerializeAsString()};
+        });
     entry.guest_export->set_serial(metadata::get_serial(record));
     if (identity.has_vm()) entry.guest_export->restrict_to_domain();
     if (record.attachment().id() != identity.id())
@@ -325,7 +325,7 @@ void AttachmentTable::fill_report(proto::HostReport& report) const {
     }
   }
   // A suspended guest blocks this host's maintenance too.
-  for (const auto& [id, revision] : omission_revisions_) {
+  for (const VolumeId id : omitted_volumes_) {
     if (!has_guest_export(id) && has_active_suspended_attachment(id))
       report.add_owned_volumes()->set_volume_id(id.value());
   }

@@ -57,6 +57,7 @@ class AttachmentTable {
   size_t get_connection_count(AttachmentId id) const;
   DomainState get_domain_state(AttachmentId id) const { return exporter_.get_domain_state(id); }
   void fill_report(proto::HostReport& report) const;
+  std::vector<proto::AttachedVolume> list_attached_volumes() const;
   GuestCounters sum_counters() const;
   std::vector<proto::AttachmentStatistics> describe_owners() const;
   // Fails with kNotFound unless a guest's attachment here owns the volume.
@@ -64,6 +65,7 @@ class AttachmentTable {
 
  private:
   struct Entry {
+    std::unique_ptr<proto::AttachedVolume> volume;
     std::unique_ptr<Attachment> attachment;
     std::unique_ptr<OwnershipReporter> reporter;
     std::unique_ptr<DomainWriteGate> write_gate;  // Null unless the export is a SwitchoverListener.
@@ -83,8 +85,7 @@ class AttachmentTable {
   void start_refresh(VolumeId id);
   void confirm_deletion(VolumeId id, const absl::Status& not_found,
                         ResultCallback<metadata::VersionedVolume> done);
-  void record_omission(VolumeId id, Revision generation_revision);
-  bool was_omitted_at(VolumeId id, Revision generation_revision) const;
+  proto::AttachedVolume find_attached_volume(VolumeId id) const;
   bool has_guest_export(VolumeId id) const;
   bool has_active_suspended_attachment(VolumeId id) const;
   void reconcile_volume(VolumeId id, const absl::StatusOr<metadata::VersionedVolume>& volume);
@@ -100,9 +101,7 @@ class AttachmentTable {
   Exporter& exporter_;
   Callback<void()> on_loaded_;
   metadata::EventRecorder events_;
-  // Guests' volumes that a recovery has omitted, with the revision of its generation key. The
-  // destruction of `entries_` reads it.
-  std::map<VolumeId, Revision> omission_revisions_;
+  std::set<VolumeId> omitted_volumes_;  // By a recovery, although they have a guest here.
   std::map<AttachmentId, Entry> entries_;
   GuestCounters erased_counters_;  // Of the entries that no longer exist.
   // Volumes whose record is being read, and whether it must then be read again.

@@ -9,28 +9,33 @@
 
 namespace remora {
 
-void read_cluster_ids(KeyValueStore& key_values, const DirectoryLabel& label,
-                      ResultCallback<KeyValue> done) {
-  auto add_id = [&key_values, label,
+void read_cluster_ids(KeyValueStore& key_values, const std::string& host_name,
+                      const DirectoryLabel& label, ResultCallback<KeyValue> done) {
+  auto add_id = [&key_values, host_name, label,
                  done = std::move(done)](const absl::StatusOr<TransactionResult>& result) mutable {
     if (!result.ok()) return done(result.status());
     const KeyValue& entry = result->current.at(0);
     auto identity = metadata::decode_value<proto::ClusterIdentity>(entry);
+    const bool may_be_missed =
+        result->current.at(1).revision != 0 ||
+        (result->current.at(2).revision != 0 && result->current.at(3).revision == 0);
     if (!identity.ok() || std::ranges::count(identity->ids(), label.cluster_id) != 0 ||
-        result->current.at(1).revision == 0) {
+        !may_be_missed) {
       return done(entry);
     }
     identity->add_ids(label.cluster_id);
-    key_values.execute({.conditions = {{entry.key, entry.revision}},
-                        .puts = {{entry.key, metadata::encode_value(*identity)}}},
-                       [&key_values, label, done = std::move(done)](const auto& swap) mutable {
-                         swap.ok() ? read_cluster_ids(key_values, label, std::move(done))
-                                   : done(swap.status());
-                       });
+    key_values.execute(
+        {.conditions = {{entry.key, entry.revision}},
+         .puts = {{entry.key, metadata::encode_value(*identity)}}},
+        [&key_values, host_name, label, done = std::move(done)](const auto& swap) mutable {
+          swap.ok() ? read_cluster_ids(key_values, host_name, label, std::move(done))
+                    : done(swap.status());
+        });
   };
   key_values.execute(
       metadata::make_read_transaction(
-          {metadata::kClusterIdKey, metadata::get_unsurveyed_store_key(label.store_id)}),
+          {metadata::kClusterIdKey, metadata::get_unsurveyed_store_key(label.store_id),
+           metadata::get_unread_cluster_id_key(host_name), metadata::get_watermark_key(host_name)}),
       std::move(add_id));
 }
 

@@ -7,10 +7,11 @@
 
 namespace remora {
 
-// Reads the value of metadata::kClusterIdKey. If it lacks the id in `label`, and a recovery has
-// recorded the label's store as an unsurveyed one of this cluster, adds that id first.
-void read_cluster_ids(KeyValueStore& key_values, const DirectoryLabel& label,
-                      ResultCallback<KeyValue> done);
+// Reads the value of metadata::kClusterIdKey. First adds the id in `label` if a recovery may have
+// missed it: one that has recorded the label's store as unsurveyed, or one without any id and
+// without `host_name`, which has not started since.
+void read_cluster_ids(KeyValueStore& key_values, const std::string& host_name,
+                      const DirectoryLabel& label, ResultCallback<KeyValue> done);
 
 // Follows the cluster's id in etcd, which the host's directories record.
 //

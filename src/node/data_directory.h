@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -10,6 +11,8 @@ namespace remora {
 
 // The revision and name of each proto::RemovedHost.
 using RemovedHosts = std::set<std::pair<Revision, std::string>>;
+// Each proto::Generation's id by its number. Zero if two generations have had that number.
+using GenerationIds = std::map<uint64_t, uint64_t>;
 
 // What a directory records beside its store, to be known even if the store does not open. It
 // survives a format. Each field is zero if it is unknown; releases before 0.4.1 wrote only the
@@ -18,12 +21,11 @@ struct DirectoryLabel {
   Revision watermark_revision = 0;
   uint64_t generation_id = 0;  // Of `watermark_revision`.
   uint64_t cluster_id = 0;
-  StoreId store_id;         // Of the store that last served from the directory.
-  uint32_t host_count = 0;  // Of the cluster, so that a recovery notices hosts that nothing names.
+  StoreId store_id;                   // Of the store that last served from the directory.
   StoreId rolled_back_store_id;       // Was behind its watermark, and has not served since.
-  uint64_t lost_store_digest = 0;     // The last BootContext.lost_store_digest other than zero.
-  Revision replacement_revision = 0;  // The host may have lost a store with records up to it.
   RemovedHosts removed_hosts;         // The latest ones.
+  uint64_t sealed_generation_id = 0;  // Of the last recovery that has sealed the store.
+  GenerationIds generation_ids;  // The latest ones in which the store has served or was sealed.
 
   bool operator==(const DirectoryLabel&) const = default;
 };

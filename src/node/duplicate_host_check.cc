@@ -2,51 +2,108 @@
 
 #include <spdlog/spdlog.h>
 
-#include "metadata/encoding.h"
+#include "base/error.h"
+#include "base/parallel.h"
+#include "io/cross_thread.h"
+#include "metadata/generation_guard.h"
+#include "metadata/host_stores.h"
 #include "metadata/keys.h"
+#include "metadata/read_transaction.h"
 #include "proto/peer.pb.h"
 #include "replication/protocol/host_context.h"
 
 namespace remora {
+namespace {
+
+// A daemon that listens on port 0 has another port after each start.
+bool is_ephemeral_port_of(std::string_view listen_address, std::string_view address) {
+  return listen_address.ends_with(":0") &&
+         address.starts_with(listen_address.substr(0, listen_address.size() - 1));
+}
+
+}  // namespace
 
 DuplicateHostCheck::DuplicateHostCheck(EventLoop& loop, Network& network, KeyValueStore& key_values,
-                                       std::string host_name, std::string listen_address)
-    : key_values_(key_values),
-      host_name_(std::move(host_name)),
-      listen_address_(std::move(listen_address)),
-      channels_(loop, network, [this](const std::string&) { return recorded_address_; }),
+                                       std::span<DataDirectory* const> directories, Options options)
+    : loop_(loop),
+      key_values_(key_values),
+      directories_(directories.begin(), directories.end()),
+      options_(std::move(options)),
+      channels_(loop, network, [this](const std::string&) { return recorded_.record.address(); }),
       timer_(loop) {}
 
 void DuplicateHostCheck::start(StatusCallback done) {
   done_ = std::move(done);
-  read_address();
+  read_record();
 }
 
-void DuplicateHostCheck::read_address() {
-  const auto handle_entry = [this](const absl::StatusOr<KeyValue>& entry) {
-    if (!entry.ok()) {
-      spdlog::warn("waiting for etcd: {}", entry.status().ToString());
-      return timer_.start(kRetryDelay, [this] { read_address(); });
+void DuplicateHostCheck::read_record() {
+  const auto handle_result = [this](const absl::StatusOr<TransactionResult>& result) {
+    if (!result.ok()) {
+      spdlog::warn("waiting for etcd: {}", format_status(result.status()));
+      return timer_.start(kRetryDelay, [this] { read_record(); });
     }
-    recorded_address_ =
-        metadata::decode_value<proto::HostRecord>(*entry).value_or(proto::HostRecord()).address();
-    const bool has_moved = !recorded_address_.empty() && recorded_address_ != listen_address_;
+    const KeyValue& entry = result->current.at(0);
+    const uint64_t generation = metadata::decode_generation(result->current.at(1)).record.number();
+    recorded_ = {metadata::decode_value<proto::HostRecord>(entry).value_or(proto::HostRecord()),
+                 metadata::tag_revision(generation, entry.revision)};
+    const std::string& address = recorded_.record.address();
+    const bool has_moved = !address.empty() && address != options_.listen_address;
     has_moved ? probe_address() : done_(absl::OkStatus());
   };
-  key_values_.read(metadata::get_host_key(host_name_), lifetime_.guard(handle_entry));
+  key_values_.execute(metadata::make_read_transaction(
+                          {metadata::get_host_key(options_.host_name), metadata::kGenerationKey}),
+                      lifetime_.guard(handle_result));
 }
 
 // A running daemon answers that it has no store with id zero.
 void DuplicateHostCheck::probe_address() {
   const auto handle_response = [this](const auto& response) {
-    if (absl::IsUnavailable(response.status())) return done_(absl::OkStatus());
+    if (absl::IsUnavailable(response.status())) return inspect_directories();
     done_(absl::FailedPreconditionError(
         fmt::format("host '{}' is already running at {}; stop that daemon, or give this machine "
                     "another name",
-                    host_name_, recorded_address_)));
+                    options_.host_name, recorded_.record.address())));
   };
-  channels_.get_channel(host_name_)
+  channels_.get_channel(options_.host_name)
       .call(rpc::kProbeReplica, proto::InspectReplicaRequest(), rpc::kNoTimeout, handle_response);
+}
+
+bool DuplicateHostCheck::is_own_directory(const DataDirectory::State& state) const {
+  const DirectoryLabel& label = state.label;
+  // Releases before 0.4.1 recorded no store id.
+  if (label.store_id == StoreId()) return !state.is_empty;
+  // A restored etcd may lack the host's newer stores.
+  return metadata::has_store(recorded_.record, label.store_id.value()) ||
+         label.watermark_revision > recorded_.revision;
+}
+
+// The first match ends the check, so a device that hangs does not delay the others.
+void DuplicateHostCheck::inspect_directories() {
+  const std::string& address = recorded_.record.address();
+  if (address == options_.replaced_address || recorded_.record.store_ids().empty() ||
+      is_ephemeral_port_of(options_.listen_address, address)) {
+    return done_(absl::OkStatus());
+  }
+  const auto inspect_directory = [this](DataDirectory* directory, const auto& finish) {
+    auto handle_state = [this, finish](const absl::StatusOr<DataDirectory::State>& state) {
+      if (done_ && state.ok() && is_own_directory(*state))
+        std::exchange(done_, {})(absl::OkStatus());
+      finish();
+    };
+    directory->get_loop().post(
+        [directory, done = bind_to_loop(loop_, lifetime_.guard(handle_state))]() mutable {
+          directory->inspect(std::move(done));
+        });
+  };
+  run_in_parallel(directories_, inspect_directory, [this] {
+    if (!done_) return;
+    done_(absl::FailedPreconditionError(fmt::format(
+        "host '{0}' is registered at {1}, and data_directory has none of its stores. That machine "
+        "does not answer, but may still run. Give this machine another name, or, if that one will "
+        "not return, add replaced_address = \"{1}\" to the configuration",
+        options_.host_name, recorded_.record.address())));
+  });
 }
 
 }  // namespace remora

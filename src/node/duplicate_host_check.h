@@ -1,32 +1,48 @@
 #pragma once
 
+#include <span>
 #include <string>
+#include <vector>
 
 #include "io/key_value_store.h"
+#include "metadata/encoding.h"
+#include "node/data_directory.h"
+#include "proto/records.pb.h"
 #include "rpc/host_channels.h"
 
 namespace remora {
 
-// Finds out whether another daemon already runs under this host's name. This one would declare its
+// Finds out whether another daemon may run under this host's name. This one would declare its
 // stores lost, and fence its guests.
 class DuplicateHostCheck {
  public:
-  // The references outlive this object.
-  DuplicateHostCheck(EventLoop& loop, Network& network, KeyValueStore& key_values,
-                     std::string host_name, std::string listen_address);
+  struct Options {
+    std::string host_name;
+    std::string listen_address;
+    std::string replaced_address;  // The operator states that no daemon returns there.
+  };
 
-  // Fails with kFailedPrecondition if the host's record has another address, at which a daemon with
-  // the host's certificate answers. Waits for as long as etcd is unavailable.
+  // The references and `directories` outlive this object.
+  DuplicateHostCheck(EventLoop& loop, Network& network, KeyValueStore& key_values,
+                     std::span<DataDirectory* const> directories, Options options);
+
+  // Succeeds if the host's record has this daemon's address, or none. Otherwise fails with
+  // kFailedPrecondition if a daemon with the host's certificate answers at the recorded address.
+  // Silence shows nothing, so it also fails unless a directory has one of the host's stores, or
+  // that address is `replaced_address`. Waits for as long as etcd is unavailable.
   void start(StatusCallback done);
 
  private:
-  void read_address();
+  void read_record();
   void probe_address();
+  void inspect_directories();
+  bool is_own_directory(const DataDirectory::State& state) const;
 
+  EventLoop& loop_;
   KeyValueStore& key_values_;
-  const std::string host_name_;
-  const std::string listen_address_;
-  std::string recorded_address_;
+  const std::vector<DataDirectory*> directories_;
+  const Options options_;
+  metadata::Versioned<proto::HostRecord> recorded_;
   StatusCallback done_;
   rpc::HostChannels channels_;
   Timer timer_;

@@ -19,6 +19,7 @@ struct NodeOptions {
   std::string host_name;
   std::string domain;
   std::string listen_address;
+  std::string replaced_address;  // See DuplicateHostCheck.
   // Bounds of the rate at which each store sends background copies, and receives them.
   CopyRates copy_rates{.min_bytes_per_second = 64 * kMiB, .max_bytes_per_second = 2 * kGiB};
   ProcessIds process_ids{};
@@ -91,8 +92,7 @@ class Node {
   StatusCallback on_ready_;
   Callback<void()> on_stopped_;
   Callback<bool()> must_keep_serving_;
-  DuplicateHostCheck duplicate_check_{loop_, network_, batching_store_, options_.host_name,
-                                      options_.listen_address};
+  DuplicateHostCheck duplicate_check_;
   StoreSet stores_;
   metadata::RecordCache<proto::RemovedHost> removed_hosts_;
   RecoveryService recovery_;

@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "metadata/keys.h"
 #include "node/attachment_table.h"
+#include "node/label_writer.h"
 #include "replication/protocol/volume_markers.h"
 #include "replication/record/replica_report.h"
 #include "replication/record/stored_record.h"
@@ -30,6 +31,7 @@ proto::Inventory::Replica describe_replica(const Replica& replica) {
   state.set_last_written_epoch(last_written_epoch.value());
   state.set_commit_point(replica.get_commit_point().value());
   *state.mutable_release() = encode_release(replica.get_release());
+  state.set_complete_through(replica.get_coverage().get_complete_through().value());
   state.set_is_promoted(replica.is_promoted());
   return state;
 }
@@ -41,9 +43,6 @@ void add_identity(const StoreHandle& handle, bool is_rolled_back, proto::Invento
   store.set_path(handle.get_path());
   store.set_is_rolled_back(is_rolled_back ||
                            handle.get_label().rolled_back_store_id == StoreId(store.id()));
-  store.set_replacement_revision(handle.get_label().replacement_revision);
-  store.set_is_new(handle.get_label().watermark_revision == 0 &&
-                   handle.get_summary().replicas.empty());
   for (const auto& replica : handle.get_summary().replicas) {
     store.add_volume_ids(replica.info.volume_id.value());
   }
@@ -52,10 +51,25 @@ void add_identity(const StoreHandle& handle, bool is_rolled_back, proto::Invento
     host.set_name(name);
     host.set_revision(revision);
   }
-  inventory.set_recorded_host_count(
-      std::max(inventory.recorded_host_count(), handle.get_label().host_count));
-  inventory.set_generation(std::max(
-      inventory.generation(), metadata::get_generation(handle.get_label().watermark_revision)));
+  const GenerationIds ids = list_generation_ids(handle.get_label());
+  inventory.set_generation(
+      std::max({inventory.generation(), ids.empty() ? 0 : ids.rbegin()->first,
+                metadata::get_generation(handle.get_label().watermark_revision)}));
+}
+
+// A revision has only the number of its generation. `inventory` is that of the store with `label`.
+void add_generation_ids(const DirectoryLabel& label, proto::Inventory& inventory) {
+  const GenerationIds ids = list_generation_ids(label);
+  for (proto::Inventory::Replica& replica : *inventory.mutable_replicas()) {
+    const uint64_t number = metadata::get_generation(metadata::get_last_revision(replica.record()));
+    if (ids.contains(number)) replica.set_generation_id(ids.at(number));
+  }
+  for (proto::VolumeDeletion& deletion : *inventory.mutable_volume_markers()) {
+    for (const auto& [number, id] : ids) {
+      if (id != 0 && number <= metadata::get_generation(deletion.revision()))
+        deletion.add_generation_ids(id);
+    }
+  }
 }
 
 // Gives the survey's flush something to write. A hung or full device then fails the survey, and
@@ -104,17 +118,18 @@ void send_inventory(WorkerSet* workers, proto::Inventory inventory, rpc::Respond
       [](IoWorker& worker) {
         proto::HostReport report;
         worker.get_attachments().fill_report(report);
-        return report;
+        proto::Inventory part;
+        for (const proto::OwnedVolumeReport& volume : report.owned_volumes()) {
+          part.add_owned_volume_ids(volume.volume_id());
+        }
+        for (proto::AttachedVolume& volume : worker.get_attachments().list_attached_volumes()) {
+          *part.add_attached_volumes() = std::move(volume);
+        }
+        return part;
       },
-      [inventory = std::move(inventory), responder = std::move(responder)](auto reports) mutable {
-        for (const std::optional<proto::HostReport>& report : std::exchange(reports, {})) {
-          if (!report) {
-            inventory.add_owned_volume_ids(0);
-            continue;
-          }
-          for (const proto::OwnedVolumeReport& volume : report->owned_volumes()) {
-            inventory.add_owned_volume_ids(volume.volume_id());
-          }
+      [inventory = std::move(inventory), responder = std::move(responder)](auto parts) mutable {
+        for (const std::optional<proto::Inventory>& part : std::exchange(parts, {})) {
+          part ? inventory.MergeFrom(*part) : inventory.add_owned_volume_ids(0);
         }
         responder.reply(inventory);
       });
@@ -144,10 +159,11 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request, Wor
   const auto stores = stores_.list_unchecked_stores();
   if (!stores.ok()) return responder.fail(stores.status());
   // A delayed request must not fence the volumes that its generation has created.
-  const bool is_seal = request.next_generation() > guard_.get_generation();
+  const proto::Generation& generation = request.next_generation();
+  const bool is_seal = generation.number() > guard_.get_generation();
   if (is_seal) {
-    spdlog::warn("fencing every epoch below generation {}", request.next_generation());
-    guard_.require_generation(request.next_generation());
+    spdlog::warn("fencing every epoch below generation {}", generation.number());
+    guard_.require_generation(generation.number());
   }
   const auto inventory = std::make_shared<proto::Inventory>();
   *inventory->mutable_host() = make_host_record_();
@@ -157,14 +173,17 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request, Wor
   }
   // These guests continue once a record names them, so `host fence` must not overlook them.
   for (const auto& [id, suspended] : exporter_.list_suspended_attachments()) {
-    if (suspended.volume_id != VolumeId() && parse_restart_state(suspended).is_active())
-      inventory->add_owned_volume_ids(suspended.volume_id.value());
+    const proto::AttachmentRestartState state = parse_restart_state(suspended);
+    if (suspended.volume_id == VolumeId() || !state.is_active()) continue;
+    inventory->add_owned_volume_ids(suspended.volume_id.value());
+    proto::AttachedVolume& volume = *inventory->add_attached_volumes() = state.volume();
+    volume.set_id(suspended.volume_id.value());
   }
   // An entry with id 0 for each directory whose store did not open marks the host as unsurveyed.
   for (size_t index = stores->size(); index < stores_.get_directory_count(); ++index) {
     inventory->add_stores();
   }
-  const Epoch epoch = is_seal ? metadata::get_first_epoch(request.next_generation()) : Epoch();
+  const Epoch epoch = is_seal ? metadata::get_first_epoch(generation.number()) : Epoch();
   const std::vector<DefectiveStore> defects = stores_.list_defective_stores();
   const auto add_store = [&](StoreHandle* handle, const auto& finish) {
     const auto part = std::make_shared<proto::Inventory>();
@@ -179,10 +198,15 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request, Wor
           if (is_probed) rewrite_one_label(store);
           seal_store(store, epoch, *part, std::move(done));
         },
-        [inventory, part, handle, is_rolled_back, finish](const absl::Status&) {
+        [=](const absl::Status&) {
           add_identity(*handle, is_rolled_back, *inventory);
+          DirectoryLabel label = handle->get_label();
+          add_generation_ids(label, *part);
           inventory->MergeFrom(*part);
-          finish();
+          if (!is_seal) return finish();
+          record_seal(label, generation);
+          // Without the id, the store only counts as one that the recovery has not seen.
+          handle->write_label(label, [finish](const absl::Status&) { finish(); });
         });
   };
   run_in_parallel(*stores, add_store,

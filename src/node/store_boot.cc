@@ -4,9 +4,8 @@
 
 #include <filesystem>
 
-#include "metadata/keys.h"
+#include "base/parallel.h"
 #include "metadata/volume_records.h"
-#include "metadata/watermarks.h"
 #include "node/cluster_id_watcher.h"
 #include "node/erase_check.h"
 #include "replication/protocol/host_context.h"
@@ -17,7 +16,6 @@ namespace {
 
 constexpr Duration kFilePollInterval = 500ms;
 constexpr Duration kCopyPollInterval = 10ms;
-constexpr size_t kMaxRemovedHostCount = 64;  // In a label.
 
 // A mount below `expected` is an addition, not a loss.
 absl::Status check_mount_is_present(const std::string& expected, const std::string& actual) {
@@ -40,7 +38,7 @@ void StoreBoot::open_store() {
     // A store under an absent mount was opened before, and is no more trustworthy now.
     const bool is_useless = state->is_empty || state->mount_point == state_.mount_point;
     state_ = *std::move(state);
-    directory_.set_label(state_.label);
+    label_writer_.load_label(state_.label);
     is_opening_ = !state_.is_empty;
     if (absl::Status status = check_mount_point(); is_useless && !status.ok()) {
       return fail_boot(status);
@@ -50,107 +48,39 @@ void StoreBoot::open_store() {
 }
 
 void StoreBoot::format_store(Revision watermark_revision) {
-  timer_.cancel();
-  lifetime_.reset();
+  cancel_steps();
   used_mount_point_ = state_.mount_point;
   check_directory(lifetime_.guard([this, watermark_revision](const absl::Status& status) {
     if (!status.ok()) return fail_boot(status);
     spdlog::warn("{} is formatted, and its replicas will be replaced", directory_.get_path());
-    has_saved_revision_ = true;
-    saved_inputs_.reset();
-    DirectoryLabel label = get_label();
-    label.watermark_revision = watermark_revision;
-    label.generation_id = context_.key_values.get_generation_id();
-    // After a recovery, no watermark lists the store, so lost_store_digest does not show its loss.
-    label.replacement_revision =
-        std::max({label.replacement_revision, watermark_revision,
-                  metadata::tag_revision(context_.key_values.get_generation(), 1)});
-    // After a failure, formatting may free the space for the next attempt.
-    directory_.write_label(
-        label, lifetime_.guard([this](const absl::Status&) { start_opening(kFormat); }));
+    label_writer_.record_format(watermark_revision, [this] { start_opening(kFormat); });
   }));
 }
 
-void StoreBoot::cancel_boot() {
+void StoreBoot::cancel_steps() {
   timer_.cancel();
   lifetime_.reset();
+  label_writer_.cancel_writes();
+}
+
+void StoreBoot::cancel_boot() {
+  cancel_steps();
   directory_.release_store();
 }
 
 void StoreBoot::check_directory(StatusCallback done) {
-  directory_.inspect([opened = state_, label = get_label(), done = std::move(done)](
+  directory_.inspect([mount_point = state_.mount_point, current_id = get_label().store_id,
+                      durable_id = label_writer_.get_durable_label().store_id,
+                      done = std::move(done)](
                          const absl::StatusOr<DataDirectory::State>& state) mutable {
     if (!state.ok()) return done(state.status());
     // The last write of the label may have failed.
     const StoreId id = state->label.store_id;
-    if (!state->is_empty && id != label.store_id && id != opened.label.store_id) {
+    if (!state->is_empty && id != current_id && id != durable_id) {
       return done(absl::FailedPreconditionError("its directory was exchanged; reload the daemon"));
     }
-    done(check_mount_is_present(opened.mount_point, state->mount_point));
+    done(check_mount_is_present(mount_point, state->mount_point));
   });
-}
-
-StoreBoot::LabelInputs StoreBoot::get_label_inputs(uint64_t cluster_id) const {
-  return {context_.key_values.get_generation(),
-          cluster_id,
-          context_.host_count,
-          store_->get_summary().replicas.size(),
-          store_->get_summary().deleted_count,
-          context_.lost_store_digest,
-          context_.removed_hosts.size()};
-}
-
-// A loss of etcd would erase the only other evidence that the host has had another store.
-void StoreBoot::record_store_loss(DirectoryLabel& label, Revision watermark_revision) const {
-  if (context_.lost_store_digest != 0 && context_.lost_store_digest != label.lost_store_digest) {
-    label.lost_store_digest = context_.lost_store_digest;
-    label.replacement_revision = watermark_revision;
-  }
-  // A recovery has deleted the watermark that listed the predecessor of a new store, if any.
-  const uint64_t generation = metadata::get_generation(watermark_revision);
-  if (label.watermark_revision == 0 && generation != 0) {
-    label.replacement_revision =
-        std::max(label.replacement_revision, metadata::tag_revision(generation, 1));
-  }
-}
-
-bool StoreBoot::is_label_outdated(uint64_t cluster_id) const {
-  return saved_inputs_ != get_label_inputs(cluster_id);
-}
-
-void StoreBoot::save_label(Revision watermark_revision, uint64_t cluster_id) {
-  if (!is_label_outdated(cluster_id) && !needs_another_save_) return;
-  renew_label(watermark_revision, cluster_id, [](const absl::Status&) {});
-}
-
-void StoreBoot::renew_label(Revision watermark_revision, uint64_t cluster_id, StatusCallback done) {
-  saved_inputs_ = get_label_inputs(cluster_id);
-  DirectoryLabel label = get_label();
-  label.store_id = store_->get_summary().watermark.store_id;
-  label.rolled_back_store_id = StoreId();
-  if (label.cluster_id == 0) label.cluster_id = cluster_id;
-  if (context_.host_count != 0) label.host_count = context_.host_count;
-  record_store_loss(label, watermark_revision);
-  RemovedHosts& removed_hosts = label.removed_hosts;
-  removed_hosts.insert(context_.removed_hosts.begin(), context_.removed_hosts.end());
-  while (removed_hosts.size() > kMaxRemovedHostCount) removed_hosts.erase(removed_hosts.begin());
-  needs_another_save_ = has_missed_recovery();
-  if (!needs_another_save_) {
-    has_saved_revision_ = true;
-    label.watermark_revision = watermark_revision;
-    label.generation_id = context_.key_values.get_generation_id();
-  }
-  if (label == state_.label && label == get_label()) return done(absl::OkStatus());
-  auto finish = [this, label, done = std::move(done)](const absl::Status& status) mutable {
-    if (status.ok()) {
-      state_.label = label;
-    } else {
-      spdlog::warn("cannot save the watermark's revision: {}", std::string(status.message()));
-      needs_another_save_ = true;
-    }
-    done(absl::IsResourceExhausted(status) ? absl::OkStatus() : status);
-  };
-  directory_.write_label(label, lifetime_.guard(std::move(finish)));
 }
 
 absl::Status StoreBoot::check_mount_point() const {
@@ -164,17 +94,11 @@ absl::Status StoreBoot::check_mount_point() const {
   return absl::OkStatus();
 }
 
-// Store ids are random, so a result proves that the store has served in this cluster.
-const proto::StoreWatermark* StoreBoot::find_last_watermark(StoreId id) const {
-  const proto::StoreWatermark* entry = metadata::find_store(context_.previous.record, id.value());
-  if (entry == nullptr) entry = metadata::find_lost_store(context_.previous.record, id.value());
-  return entry != nullptr && entry->boot_count() != 0 ? entry : nullptr;
-}
-
 // While the metadata is frozen, the recovery compares the ids.
 void StoreBoot::check_cluster_id(Callback<void()> on_passed) {
   has_cluster_id_ = false;
-  if (get_label().cluster_id == 0 || find_last_watermark(get_label().store_id) != nullptr ||
+  if (get_label().cluster_id == 0 ||
+      find_last_watermark(context_.previous.record, get_label().store_id) != nullptr ||
       !context_.key_values.get_status().ok()) {
     return on_passed();
   }
@@ -194,12 +118,13 @@ void StoreBoot::check_cluster_id(Callback<void()> on_passed) {
                         "directory is mounted",
                         get_label().cluster_id, identity->ids(0))));
       };
-  read_cluster_ids(context_.key_values, get_label(), lifetime_.guard(std::move(compare_ids)));
+  read_cluster_ids(context_.key_values, context_.host_name, get_label(),
+                   lifetime_.guard(std::move(compare_ids)));
 }
 
 void StoreBoot::start_opening(DataDirectory::OpenMode mode) {
   store_ = nullptr;
-  checked_replicas_.clear();
+  metadata_check_.clear_results();
   directory_.open_store(mode, lifetime_.guard([this, mode](const absl::Status& status) {
     is_opening_ = false;
     if (mode == kRecover && absl::IsDataLoss(status)) return report_damage(status);
@@ -239,7 +164,7 @@ void StoreBoot::check_copies(DataDirectory::OpenMode mode) {
 bool StoreBoot::may_open_original(const StoreBoot& other) const {
   const StoreId id = opened_watermark_.store_id;
   if (state_.is_empty || !other.is_opening_ || !other.may_hold_store(id)) return false;
-  const proto::StoreWatermark* recorded = find_last_watermark(id);
+  const proto::StoreWatermark* recorded = find_last_watermark(context_.previous.record, id);
   return recorded == nullptr || recorded->path() == other.directory_.get_path();
 }
 
@@ -249,16 +174,15 @@ bool StoreBoot::may_hold_store(StoreId id) const {
 }
 
 void StoreBoot::refuse_copy(const StoreBoot& original) {
-  timer_.cancel();
-  lifetime_.reset();
+  cancel_steps();
   fail_boot(absl::FailedPreconditionError("it is a copy of the store in " +
                                           original.directory_.get_path()));
 }
 
 void StoreBoot::report_damage(const absl::Status& cause) {
   if (absl::Status status = check_mount_point(); !status.ok()) return fail_boot(status);
-  if (is_watermark_outdated() && context_.key_values.get_status().ok()) {
-    return require_recovery(lifetime_.guard([this, cause](const absl::Status&) {
+  if (metadata_check_.is_watermark_outdated() && context_.key_values.get_status().ok()) {
+    return metadata_check_.require_recovery(lifetime_.guard([this, cause](const absl::Status&) {
       timer_.start(kRetryDelay, [this, cause] { report_damage(cause); });
     }));
   }
@@ -282,192 +206,84 @@ void StoreBoot::poll_absent_files() {
   });
 }
 
-// A recovery that finds no trace of an earlier one repeats its number, but not its id.
-bool StoreBoot::is_from_other_generation() const {
-  const DirectoryLabel& label = get_label();
-  return label.store_id != StoreId() &&
-         metadata::get_generation(label.watermark_revision) ==
-             context_.key_values.get_generation() &&
-         label.generation_id != context_.key_values.get_generation_id();
-}
-
-// A recovery deletes the watermarks, so the revision of an earlier generation shows nothing.
-bool StoreBoot::is_watermark_outdated() const {
-  const Revision revision = get_label().watermark_revision;
-  return !has_saved_revision_ &&
-         (revision > context_.previous.revision || is_from_other_generation()) &&
-         metadata::get_generation(revision) >= context_.key_values.get_generation();
-}
-
-// Only the key of a later generation passes.
-void StoreBoot::require_recovery(StatusCallback done) {
-  const Revision revision = get_label().watermark_revision;
-  context_.key_values.require_revision(
-      {metadata::kGenerationKey},
-      is_from_other_generation() ? metadata::tag_revision(metadata::get_generation(revision) + 1, 1)
-                                 : revision,
-      fmt::format("the host's watermark, which {} has recorded", directory_.get_path()),
-      std::move(done));
-}
-
-// A recovery raises the promise of each replica that it sees, and a boot that of each listed one.
-bool StoreBoot::has_missed_recovery() const {
-  return std::ranges::any_of(store_->get_summary().replicas, [this](const auto& replica) {
-    const uint64_t generation = context_.key_values.get_generation();
-    return metadata::get_generation(replica.promised_epoch) < generation &&
-           metadata::get_generation(decode_label(replica.label).revision()) < generation;
-  });
-}
-
-// A format takes a volume that etcd lacks for deleted. That holds only for a store of this cluster
-// whose volumes this generation has listed.
 absl::Status StoreBoot::check_volumes_are_listed() const {
-  const auto make_error = [](std::string_view cause) {
-    return absl::FailedPreconditionError(
-        fmt::format("{}, so etcd may not list its volumes", cause));
-  };
-  const DirectoryLabel& label = get_label();
-  const uint64_t generation = context_.key_values.get_generation();
-  const StoreId id = store_ == nullptr ? label.store_id : store_->get_summary().watermark.store_id;
-  const proto::StoreWatermark* recorded = find_last_watermark(id);
-  bool is_listed = metadata::get_generation(label.watermark_revision) == generation;
-  bool is_own = recorded != nullptr || (has_cluster_id_ && label.store_id == id);
-  if (store_ == nullptr) {
-    if (label.watermark_revision == 0) return make_error("it has not served from this directory");
-  } else if (store_->get_summary().replicas.empty() || (outdated_cause_ && is_discarded())) {
-    return absl::OkStatus();
-  } else if (has_counted_boot_ || recorded != nullptr) {
-    is_own = true;
-    // A recovery may have seen a later state of a rolled-back store.
-    is_listed = !has_missed_recovery() ||
-                (recorded != nullptr && recorded->listed_generation() == generation);
-  }
-  if (!is_listed) return make_error("the last `remora metadata recover` has not seen it");
-  if (!is_own) return make_error("nothing shows that it belongs to this cluster");
-  return context_.key_values.get_status();
+  return remora::check_volumes_are_listed(
+      {.store = store_ == nullptr ? nullptr : &store_->get_summary(),
+       .label = get_label(),
+       .previous = context_.previous.record,
+       .generation = context_.key_values.get_generation_record(),
+       .has_cluster_id = has_cluster_id_,
+       .is_outdated = outdated_cause_.has_value(),
+       .has_counted_boot = has_counted_boot_,
+       .metadata_status = context_.key_values.get_status()});
 }
 
-// The record is at least as new as a replica's copy, or else the last deletion is. A replica that
-// version 0.1.0 stored has no copy, and proves only that one of the two keys exists.
 void StoreBoot::check_metadata() {
-  const auto& replicas = store_->get_summary().replicas;
-  const std::optional<DeletedReplica> marker = store_->get_summary().newest_deletion;
-  if (replicas.empty() && !marker && !is_watermark_outdated()) return check_watermark();
+  if (!metadata_check_.is_check_needed()) return collect_admission_facts();
+  const auto handle_result = [this](const absl::Status& status) {
+    if (status.ok()) return collect_admission_facts();
+    timer_.start(kRetryDelay, [this] { check_metadata(); });
+  };
   if (!context_.key_values.get_status().ok()) {
     was_frozen_ = true;
-    checked_replicas_.clear();
-    return timer_.start(kRetryDelay, [this] { check_metadata(); });
+    metadata_check_.clear_results();
+    return handle_result(context_.key_values.get_status());
   }
-  check_status_ = absl::OkStatus();
-  const auto add_check = [this] {
-    ++unchecked_count_;
-    return lifetime_.guard([this](const absl::Status& status) {
-      check_status_.Update(status);
-      if (--unchecked_count_ > 0) return;
-      if (check_status_.ok()) return check_watermark();
-      timer_.start(kRetryDelay, [this] { check_metadata(); });
-    });
-  };
-  auto finish_submission = add_check();
-  for (const auto& replica : replicas) {
-    if (checked_replicas_.contains(replica.info.id)) continue;
-    const VolumeId volume = replica.info.volume_id;
-    const proto::VersionedRecord copy = decode_label(replica.label);
-    const uint64_t generation = metadata::get_generation(replica.promised_epoch);
-    context_.key_values.require_revision(
-        {metadata::get_volume_key(volume), metadata::kLastDeletionKey},
-        std::max(copy.revision(), metadata::tag_revision(generation, 1)),
-        fmt::format("volume '{}' ({:016x}), which the store in {} has", copy.record().name(),
-                    volume, directory_.get_path()),
-        lifetime_.guard(
-            [this, id = replica.info.id, finish = add_check()](const absl::Status& status) mutable {
-              if (status.ok()) checked_replicas_.insert(id);
-              finish(status);
-            }));
-  }
-  if (marker) check_deletion(*marker, add_check());
-  if (is_watermark_outdated()) require_recovery(add_check());
-  finish_submission(absl::OkStatus());
+  metadata_check_.check_store(lifetime_.guard(handle_result));
 }
 
-// A tombstone is written together with the record or its deletion, except by a recovery, which
-// writes the generation key afterwards.
-void StoreBoot::check_deletion(const DeletedReplica& marker, StatusCallback done) {
-  auto check_record = [this, marker,
-                       done = std::move(done)](const absl::StatusOr<KeyValue>& generation) mutable {
-    if (!generation.ok() || generation->revision >= marker.revision) {
-      return done(generation.status());
-    }
-    context_.key_values.require_revision(
-        {metadata::get_volume_key(marker.volume_id), metadata::kLastDeletionKey}, marker.revision,
-        fmt::format("volume {:016x}, whose replica the store in {} has deleted", marker.volume_id,
-                    directory_.get_path()),
-        std::move(done));
-  };
-  context_.key_values.read(metadata::kGenerationKey, lifetime_.guard(std::move(check_record)));
-}
-
-// A crash has preceded the format of a store that was corrupt, for example.
-bool StoreBoot::is_discarded() const {
-  return std::ranges::count(context_.previous.record.discarded_store_ids(),
-                            store_->get_summary().watermark.store_id.value()) != 0;
-}
-
-void StoreBoot::check_watermark() {
-  if (state_.is_empty) return count_boot();
-  const StoreWatermark stored = opened_watermark_;
-  const proto::HostWatermark& previous = context_.previous.record;
-  const proto::StoreWatermark* recorded = find_last_watermark(stored.store_id);
-  if (recorded == nullptr) return check_cluster_id([this] { check_unlisted_store(); });
-  if (stored.boot_count > previous.boot_count()) return count_boot();  // etcd has lost data.
-  const bool is_lost = metadata::find_store(previous, stored.store_id.value()) == nullptr;
-  if (absl::Status status = check_mount_point(); is_lost && !status.ok()) return fail_boot(status);
-  if (stored.boot_count >= recorded->boot_count() &&
-      stored.log_position >= recorded->log_position()) {
-    if (!is_lost || was_frozen_) return count_boot();
-    return report_outdated_store(is_discarded() ? Outdated::kRolledBack : Outdated::kLost);
+void StoreBoot::collect_admission_facts() {
+  if (state_.is_empty ||
+      find_last_watermark(context_.previous.record, opened_watermark_.store_id) != nullptr) {
+    return admit_store(/*has_listed_replica=*/false);
   }
-  spdlog::warn(
-      "{}: store {:016x} (boot {}, log position {}) is behind its watermark (boot {}, log "
-      "position {})",
-      directory_.get_path(), stored.store_id, stored.boot_count, stored.log_position,
-      recorded->boot_count(), recorded->log_position());
-  // A loss of etcd would erase the only other evidence.
-  DirectoryLabel label = get_label();
-  label.rolled_back_store_id = stored.store_id;
-  directory_.write_label(label, [](const absl::Status& status) {
-    if (!status.ok()) spdlog::warn("cannot record the rollback: {}", std::string(status.message()));
+  check_cluster_id([this] {
+    std::vector<ReplicaInfo> replicas;
+    std::ranges::transform(store_->get_summary().replicas, std::back_inserter(replicas),
+                           &StoreSummary::ReplicaEntry::info);
+    find_listed_replica(context_.key_values, std::move(replicas),
+                        lifetime_.guard([this](const absl::StatusOr<bool>& is_found) {
+                          if (is_found.ok()) return admit_store(*is_found);
+                          timer_.start(kRetryDelay, [this] { check_metadata(); });
+                        }));
   });
-  report_outdated_store(Outdated::kRolledBack);
 }
 
-// The store serves only if etcd has lost its watermark, and it is known to belong to this cluster.
-void StoreBoot::check_unlisted_store() {
+void StoreBoot::admit_store(bool has_listed_replica) {
+  const StoreSummary& store = store_->get_summary();
   const StoreWatermark stored = opened_watermark_;
-  const proto::HostWatermark& previous = context_.previous.record;
-  if (get_label().rolled_back_store_id == stored.store_id) {
-    if (absl::Status status = check_mount_point(); !status.ok()) return fail_boot(status);
-    return report_outdated_store(Outdated::kRolledBack);
+  switch (decide_store_admission(
+      {.stored = stored,
+       .label = get_label(),
+       .previous = context_.previous.record,
+       .is_new = state_.is_empty,
+       .has_replicas = !store.replicas.empty(),
+       .has_missed_recovery = has_missed_recovery(store, context_.key_values.get_generation()),
+       .is_mount_present = check_mount_point().ok(),
+       .was_frozen = was_frozen_,
+       .has_cluster_id = has_cluster_id_,
+       .has_listed_replica = has_listed_replica})) {
+    case Admission::kAdmitted:
+      return count_boot();
+    case Admission::kUnderAbsentMount:
+      return fail_boot(check_mount_point());
+    case Admission::kLost:
+      return report_outdated_store(Outdated::kLost);
+    case Admission::kUnverified:
+      return report_outdated_store(Outdated::kUnverified);
+    case Admission::kRolledBack:
+      return report_outdated_store(Outdated::kRolledBack);
+    case Admission::kBehindWatermark:
+      const proto::StoreWatermark& recorded =
+          *find_last_watermark(context_.previous.record, stored.store_id);
+      spdlog::warn(
+          "{}: store {:016x} (boot {}, log position {}) is behind its watermark (boot {}, log "
+          "position {})",
+          directory_.get_path(), stored.store_id, stored.boot_count, stored.log_position,
+          recorded.boot_count(), recorded.log_position());
+      label_writer_.record_rollback(stored.store_id);
+      return report_outdated_store(Outdated::kRolledBack);
   }
-  if (!was_frozen_ && stored.boot_count <= previous.boot_count() &&
-      metadata::find_store(previous, stored.store_id.value()) == nullptr) {
-    if (absl::Status status = check_mount_point(); !status.ok()) return fail_boot(status);
-    return report_outdated_store(is_discarded() ? Outdated::kRolledBack : Outdated::kUnverified);
-  }
-  const auto& entries = store_->get_summary().replicas;
-  if (entries.empty() || (has_cluster_id_ && get_label().store_id == stored.store_id) ||
-      (was_frozen_ && !has_missed_recovery())) {
-    return count_boot();
-  }
-  std::vector<ReplicaInfo> replicas;
-  std::ranges::transform(entries, std::back_inserter(replicas), &StoreSummary::ReplicaEntry::info);
-  find_listed_replica(context_.key_values, std::move(replicas),
-                      lifetime_.guard([this](const absl::StatusOr<bool>& is_found) {
-                        if (!is_found.ok()) {
-                          return timer_.start(kRetryDelay, [this] { check_metadata(); });
-                        }
-                        *is_found ? count_boot() : report_outdated_store(Outdated::kUnverified);
-                      }));
 }
 
 void StoreBoot::report_outdated_store(Outdated cause) {
@@ -495,26 +311,24 @@ void StoreBoot::count_boot() {
   };
   store_->run_task(set_boot_count, lifetime_.guard([this](const absl::Status& status) {
     if (!status.ok() && !absl::IsDataLoss(status)) return fail_boot(status);
-    const auto& replicas = store_->get_summary().replicas;
-    if (replicas.empty()) return finish_boot();
-    unraised_count_ = replicas.size();
-    for (const auto& replica : replicas) raise_promise(replica.info);
+    run_in_parallel(
+        store_->get_summary().replicas,
+        [this](const auto& replica, const auto& finish) { raise_promise(replica.info, finish); },
+        [this] { finish_boot(); });
   }));
 }
 
 // An undetected rollback may have lowered the promise, which would let a fenced owner write.
-void StoreBoot::raise_promise(const ReplicaInfo& replica) {
-  auto count_replica = lifetime_.guard([this](const absl::Status&) {
-    if (--unraised_count_ == 0) finish_boot();
-  });
-  auto handle_record = [=, this](const absl::StatusOr<metadata::VersionedVolume>& volume) mutable {
-    if (absl::IsNotFound(volume.status()) || absl::IsDataLoss(volume.status()))
-      return count_replica(volume.status());
+void StoreBoot::raise_promise(const ReplicaInfo& replica, Callback<void()> done) {
+  auto handle_record = [this, replica, done = std::move(done)](
+                           const absl::StatusOr<metadata::VersionedVolume>& volume) mutable {
+    if (absl::IsNotFound(volume.status()) || absl::IsDataLoss(volume.status())) return done();
     if (!volume.ok()) {
-      retried_replicas_.push_back(replica);
-      return timer_.start(kRetryDelay, [this] {
-        for (const auto& retried : std::exchange(retried_replicas_, {})) raise_promise(retried);
-      });
+      context_.loop.start_timer(context_.loop.get_time() + kRetryDelay,
+                                lifetime_.guard([this, replica, done = std::move(done)]() mutable {
+                                  raise_promise(replica, std::move(done));
+                                }));
+      return;
     }
     store_->run_task(
         [id = replica.id, volume](Store& store, StatusCallback finish) {
@@ -524,9 +338,10 @@ void StoreBoot::raise_promise(const ReplicaInfo& replica) {
             store_record(*store.find_replica(id), volume->record, volume->revision);
           finish(absl::OkStatus());
         },
-        count_replica);
+        lifetime_.guard([done = std::move(done)](const absl::Status&) mutable { done(); }));
   };
-  metadata::read_volume(context_.key_values, replica.volume_id, lifetime_.guard(handle_record));
+  metadata::read_volume(context_.key_values, replica.volume_id,
+                        lifetime_.guard(std::move(handle_record)));
 }
 
 void StoreBoot::finish_boot() {

@@ -1,32 +1,15 @@
 #pragma once
 
-#include <array>
-#include <set>
+#include <optional>
 #include <string>
-#include <vector>
 
-#include "io/event_loop.h"
-#include "metadata/generation_guard.h"
+#include "node/boot_context.h"
 #include "node/directory_state.h"
-#include "node/store_handle.h"
-#include "proto/records.pb.h"
+#include "node/label_writer.h"
+#include "node/metadata_check.h"
+#include "node/store_admission.h"
 
 namespace remora {
-
-class StoreBoot;
-
-// What the boots of a host's stores share. It outlives them.
-struct BootContext {
-  EventLoop& loop;
-  metadata::GenerationGuard& key_values;
-  std::string host_name;
-  metadata::Versioned<proto::HostWatermark> previous;  // As the previous boot left it in etcd.
-  std::set<StoreId> lost_ids;                          // Declared lost in this boot.
-  std::vector<StoreBoot*> boots;                       // One for each directory.
-  uint32_t host_count = 0;         // Of the cluster. Zero until etcd has listed the hosts.
-  uint64_t lost_store_digest = 0;  // The sum of the ids in the current HostWatermark.lost_stores.
-  RemovedHosts removed_hosts;      // All that etcd has shown in this boot.
-};
 
 // Opens the store of one data directory and decides whether it can be trusted. Erases data only in
 // format_store().
@@ -73,14 +56,8 @@ class StoreBoot {
   // Fails if the path no longer leads to the directory that was opened, as after an unmount.
   void check_directory(StatusCallback done);
 
-  // True if the store's replicas, the generation or `cluster_id` are new since the last
-  // save_label().
-  bool is_label_outdated(uint64_t cluster_id) const;
-  // Writes the label if it is outdated, or if the last attempt has failed.
-  void save_label(Revision watermark_revision, uint64_t cluster_id);
-  // Writes the label. A full file system is no error, and the next save_label() tries again.
-  void renew_label(Revision watermark_revision, uint64_t cluster_id, StatusCallback done);
-
+  LabelWriter& get_label_writer() { return label_writer_; }
+  const LabelWriter& get_label_writer() const { return label_writer_; }
   // Null unless the store is open. It may not have passed its check.
   StoreHandle* get_store() const { return store_; }
   const std::string& get_mount_point() const { return state_.mount_point; }
@@ -93,11 +70,8 @@ class StoreBoot {
   absl::Status check_volumes_are_listed() const;
 
  private:
-  // The generation, the cluster's id, and the numbers of hosts, replicas and deleted ones.
-  using LabelInputs = std::array<uint64_t, 7>;
-
   absl::Status check_mount_point() const;
-  const proto::StoreWatermark* find_last_watermark(StoreId id) const;
+  void cancel_steps();
   void check_cluster_id(Callback<void()> on_passed);
   void start_opening(DataDirectory::OpenMode mode);
   void check_copies(DataDirectory::OpenMode mode);
@@ -105,24 +79,18 @@ class StoreBoot {
   void refuse_copy(const StoreBoot& original);
   void report_damage(const absl::Status& cause);
   void poll_absent_files();
-  bool is_from_other_generation() const;
-  bool is_watermark_outdated() const;
-  void require_recovery(StatusCallback done);
-  bool has_missed_recovery() const;
   void check_metadata();
-  void check_deletion(const DeletedReplica& marker, StatusCallback done);
-  void check_watermark();
-  void check_unlisted_store();
-  bool is_discarded() const;
+  void collect_admission_facts();
+  void admit_store(bool has_listed_replica);
   void count_boot();
-  void raise_promise(const ReplicaInfo& replica);
+  void raise_promise(const ReplicaInfo& replica, Callback<void()> done);
   void finish_boot();
   void fail_boot(const absl::Status& failure);
-  void record_store_loss(DirectoryLabel& label, Revision watermark_revision) const;
-  LabelInputs get_label_inputs(uint64_t cluster_id) const;
 
   const BootContext& context_;
   StoreHandle directory_;
+  LabelWriter label_writer_{context_, directory_};
+  MetadataCheck metadata_check_{context_, directory_, label_writer_};
   EventCallback on_event_;
   DataDirectory::State state_;
   std::string used_mount_point_;  // Of the store that format_store() has replaced.
@@ -131,16 +99,8 @@ class StoreBoot {
   StoreWatermark opened_watermark_;  // Until the store is refused or discarded.
   bool has_counted_boot_ = false;
   std::optional<Outdated> outdated_cause_;
-  bool has_cluster_id_ = false;      // etcd has the label's.
-  bool was_frozen_ = false;          // The metadata was, so the previous watermark may be outdated.
-  bool has_saved_revision_ = false;  // In this boot.
-  bool needs_another_save_ = false;
-  std::optional<LabelInputs> saved_inputs_;
-  std::set<ReplicaId> checked_replicas_;  // A repeated check_metadata() skips these.
-  size_t unchecked_count_ = 0;
-  absl::Status check_status_;
-  size_t unraised_count_ = 0;
-  std::vector<ReplicaInfo> retried_replicas_;
+  bool has_cluster_id_ = false;  // etcd has the label's.
+  bool was_frozen_ = false;      // The metadata was, so the previous watermark may be outdated.
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -174,10 +174,6 @@ void StoreSet::remove_lost_stores() {
 // before. Conversely, peers may rely on a store's loss only once the next boot would agree.
 void StoreSet::publish_stores(Callback<void()> done) {
   remove_lost_stores();
-  context_.lost_store_digest = 0;
-  for (const proto::StoreWatermark& store : watermark_.lost_stores()) {
-    context_.lost_store_digest += store.store_id();
-  }
   HostStores stores;
   for (const proto::StoreWatermark& store : watermark_.stores()) {
     const StoreSlot* slot = find_open_slot(StoreId(store.store_id()));

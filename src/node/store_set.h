@@ -53,11 +53,10 @@ class StoreSet final : private StoreSlot::Listener {
   // `done` runs when etcd has the final watermarks of the closed stores, possibly inside the call.
   void await_final_watermark(Callback<void()> done);
 
-  // The labels record these two after the next refresh.
+  // The labels record it after the next refresh.
   void add_removed_host(Revision revision, const std::string& name) {
     context_.removed_hosts.emplace(revision, name);
   }
-  void set_host_count(uint32_t count) { context_.host_count = count; }
 
   size_t get_directory_count() const { return slots_.size(); }
   uint64_t get_boot_count() const { return watermark_.boot_count(); }

@@ -69,12 +69,12 @@ void StoreSlot::cancel_format() {
 }
 
 void StoreSlot::save_label(Revision watermark_revision, uint64_t cluster_id) {
-  if (is_open()) boot_.save_label(watermark_revision, cluster_id);
+  if (is_open()) boot_.get_label_writer().save_label(watermark_revision, cluster_id);
 }
 
 void StoreSlot::renew_label(Revision watermark_revision, uint64_t cluster_id, StatusCallback done) {
   if (!is_open()) return done(absl::UnavailableError("the store is not open"));
-  boot_.renew_label(watermark_revision, cluster_id, std::move(done));
+  boot_.get_label_writer().renew_label(watermark_revision, cluster_id, std::move(done));
 }
 
 bool StoreSlot::is_in_transition() const {

@@ -49,10 +49,10 @@ class StoreSlot {
   void apply_event(DirectoryEvent event, absl::Status failure = {});
   // Ends kDiscarding without a format.
   void cancel_format();
-  // These five are those of StoreBoot. Only a store in service gets a label.
+  // These five are those of StoreBoot and LabelWriter. Only a store in service gets a label.
   void check_directory(StatusCallback done) { boot_.check_directory(std::move(done)); }
   bool is_label_outdated(uint64_t cluster_id) const {
-    return is_open() && boot_.is_label_outdated(cluster_id);
+    return is_open() && boot_.get_label_writer().is_label_outdated(cluster_id);
   }
   void save_label(Revision watermark_revision, uint64_t cluster_id);
   void renew_label(Revision watermark_revision, uint64_t cluster_id, StatusCallback done);

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include "base/error.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "recovery/cluster_identity.h"
@@ -14,7 +15,8 @@ namespace {
 constexpr Duration kRoundInterval = 1s;
 constexpr Duration kPhaseTimeout = 10s;
 constexpr Duration kInventoryTimeout = 5s;
-constexpr Duration kWriteTimeout = 120s;
+// Exceeds the time for which the rebuild of a large cluster blocks the event loop.
+constexpr Duration kLeaseDuration = 15s;
 constexpr size_t kMaxOperationCount = 128;  // etcd's limit for one transaction.
 constexpr size_t kParallelTransactionCount = 8;
 
@@ -41,6 +43,20 @@ void add_addresses(const Snapshot& snapshot, std::map<std::string, std::string>&
   }
 }
 
+// Without an id, the surveyed hosts draw a new one, although an unsurveyed host may have the first.
+void add_identity_keys(const proto::ClusterIdentity& identity, const Snapshot& etcd,
+                       RebuiltMetadata& rebuilt) {
+  const auto add_key = [&](const std::string& key, std::string value) {
+    rebuilt.values[key] = std::move(value);
+    rebuilt.obsolete_keys.erase(key);
+  };
+  if (!identity.ids().empty()) add_key(metadata::kClusterIdKey, metadata::encode_value(identity));
+  for (const std::string& host : rebuilt.report.unsurveyed_hosts()) {
+    const std::string key = metadata::get_unread_cluster_id_key(host);
+    if (identity.ids().empty() || etcd.contains(key)) add_key(key, "");
+  }
+}
+
 }  // namespace
 
 MetadataRecovery::MetadataRecovery(EventLoop& loop, Network& network, KeyValueStore& store,
@@ -61,13 +77,15 @@ void MetadataRecovery::start(ResultCallback<proto::RecoveryReport> done, Callbac
 
 void MetadataRecovery::start_round() {
   reader_.read_snapshot([this](absl::StatusOr<Snapshot> snapshot) {
+    if (!snapshot.ok() && !is_sealing()) return retry_round(snapshot.status());
     if (!snapshot.ok()) {
-      return retry_round(snapshot.status(), is_sealing() ? kWriteTimeout : Duration::zero());
+      spdlog::warn("waiting for etcd: {}", format_status(snapshot.status()));
+      return timer_.start(kRoundInterval, [this] { start_round(); });
     }
     etcd_ = *std::move(snapshot);
-    if (is_sealing() && find_entry(etcd_, metadata::kGenerationKey).revision != lock_revision_) {
+    const Revision lock_revision = is_sealing() ? lock_revision_ : options_.resumed_revision;
+    if (lock_revision != 0 && find_entry(etcd_, metadata::kGenerationKey).revision != lock_revision)
       return finish(make_superseded_error());
-    }
     add_addresses(options_.backup, addresses_);
     add_addresses(etcd_, addresses_);
     collect_inventories();
@@ -76,7 +94,7 @@ void MetadataRecovery::start_round() {
 
 void MetadataRecovery::collect_inventories() {
   proto::InventoryRequest request;
-  request.set_next_generation(generation_);
+  *request.mutable_next_generation() = generation_;
   for (const auto& [host, address] : addresses_) {
     if (options_.declarations.lost_hosts.contains(host) || inventories_.contains(host)) continue;
     ++pending_count_;
@@ -99,9 +117,9 @@ void MetadataRecovery::finish_round() {
   if (std::exchange(previous_host_count_, inventories_.size()) != inventories_.size()) {
     return timer_.start(kRoundInterval, [this] { start_round(); });
   }
-  rebuilt_ =
-      rebuild_metadata(etcd_, options_.backup, inventories_, generation_, options_.declarations);
-  if (is_sealing() && loop_.get_time() >= deadline_) skip_unneeded_hosts();
+  update_rebuilt_metadata();
+  const bool do_guests_wait = is_sealing() || options_.resumed_revision != 0;
+  if (do_guests_wait && loop_.get_time() >= deadline_) skip_failed_hosts();
   const auto identity = find_cluster_identity(etcd_, options_.backup, inventories_);
   if (const std::string missing = describe_missing_hosts(); !missing.empty()) {
     return retry_round(absl::FailedPreconditionError(
@@ -109,10 +127,7 @@ void MetadataRecovery::finish_round() {
         (identity.ok() ? "" : "\nSo far, " + std::string(identity.status().message()))));
   }
   if (!identity.ok()) return finish(identity.status());
-  if (!identity->ids().empty()) {
-    rebuilt_.values[metadata::kClusterIdKey] = metadata::encode_value(*identity);
-    rebuilt_.obsolete_keys.erase(metadata::kClusterIdKey);
-  }
+  add_identity_keys(*identity, etcd_, rebuilt_);
   if (options_.is_dry_run) return finish(rebuilt_.report);
   if (!rebuilt_.report.unrecoverable_volumes().empty() && !options_.skips_unrecoverable) {
     return finish(absl::FailedPreconditionError(fmt::format(
@@ -120,64 +135,90 @@ void MetadataRecovery::finish_round() {
         "a newer --backup, or --skip-unrecoverable",
         absl::StrJoin(rebuilt_.report.unrecoverable_volumes(), ", "))));
   }
-  is_sealing() ? plan_transactions() : freeze_generation();
+  is_sealing() ? plan_transactions() : acquire_lease();
 }
 
-// All guests already wait, so hosts that have failed since the survey count as lost if no proof
-// depends on them. An acceptance was given without knowledge of their failure.
-void MetadataRecovery::skip_unneeded_hosts() {
-  Declarations declarations = options_.declarations;
-  if (!declarations.accepted_volumes.empty()) return;
-  for (const auto& [host, status] : host_failures_) {
-    if (!status.ok() && !rebuilt_.removed_hosts.contains(host))
-      declarations.lost_hosts.insert(host);
-  }
-  RebuiltMetadata rebuilt =
-      rebuild_metadata(etcd_, options_.backup, inventories_, generation_, declarations);
-  const proto::RecoveryReport& report = rebuilt.report;
-  if (report.unsurveyed_hosts_size() >= kCopyCount || !report.unproven_volumes().empty() ||
-      report.volume_count() < surveyed_volume_count_ || !report.omitted_volumes().empty()) {
-    return;
-  }
-  options_.declarations = std::move(declarations);
-  rebuilt_ = std::move(rebuilt);
+void MetadataRecovery::update_rebuilt_metadata() {
+  rebuilt_ = rebuild_metadata(etcd_, options_.backup, inventories_, generation_.number(),
+                              options_.declarations);
 }
 
-std::string MetadataRecovery::describe_missing_hosts() const {
+// All guests already wait, so up to two hosts that have failed since the survey count as lost. More
+// suggest that this machine is cut off. An acceptance was given without knowledge of their failure.
+void MetadataRecovery::skip_failed_hosts() {
+  const std::map<std::string, absl::Status> hosts = list_missing_hosts();
+  if (hosts.empty() || std::ssize(hosts) >= kCopyCount) return;
+  for (const auto& [host, status] : hosts) {
+    spdlog::warn("continuing without host {}: {}", host, std::string(status.message()));
+    options_.declarations.lost_hosts.insert(host);
+  }
+  options_.declarations.accepted_volumes.clear();
+  has_skipped_sealed_host_ = is_sealing();
+  update_rebuilt_metadata();
+}
+
+std::map<std::string, absl::Status> MetadataRecovery::list_missing_hosts() const {
   std::map<std::string, absl::Status> failures = host_failures_;
   for (const std::string& host : rebuilt_.named_hosts) {
     failures.try_emplace(host, absl::NotFoundError("it has not published its address"));
   }
+  std::erase_if(failures, [this](const auto& entry) {
+    return entry.second.ok() || options_.declarations.lost_hosts.contains(entry.first) ||
+           rebuilt_.removed_hosts.contains(entry.first);
+  });
+  return failures;
+}
+
+std::string MetadataRecovery::describe_missing_hosts() const {
   std::string text;
-  for (const auto& [host, status] : failures) {
-    if (status.ok() || options_.declarations.lost_hosts.contains(host)) continue;
-    if (rebuilt_.removed_hosts.contains(host)) continue;
+  for (const auto& [host, status] : list_missing_hosts()) {
     text += fmt::format("\n  {}: {}", host, std::string(status.message()));
   }
   return text;
 }
 
-void MetadataRecovery::retry_round(const absl::Status& cause, Duration deadline_extension) {
-  if (loop_.get_time() >= deadline_ + deadline_extension) return finish(cause);
+void MetadataRecovery::retry_round(const absl::Status& cause) {
+  if (loop_.get_time() >= deadline_) return finish(cause);
   timer_.start(kRoundInterval, [this] { start_round(); });
 }
 
-void MetadataRecovery::freeze_generation() {
+void MetadataRecovery::acquire_lease() {
+  store_.grant_lease(kLeaseDuration, lifetime_.guard([this](const absl::StatusOr<LeaseId>& lease) {
+    if (!lease.ok()) return retry_round(lease.status());
+    renew_lease(*lease);
+    freeze_generation(*lease);
+  }));
+}
+
+// An expired lease only lets another run supersede this one.
+void MetadataRecovery::renew_lease(LeaseId lease) {
+  lease_timer_.start(kRoundInterval, [this, lease] {
+    store_.renew_lease(lease, [](const absl::Status& /*status*/) {});
+    renew_lease(lease);
+  });
+}
+
+void MetadataRecovery::freeze_generation(LeaseId lease) {
   auto generation = metadata::decode_generation(find_entry(etcd_, metadata::kGenerationKey));
   if (!generation.record.is_frozen()) generation.record.set_was_intact(true);
   generation.record.set_is_frozen(true);
   generation.record.set_cause("a recovery has started");
+  proto::Generation::RunningRecovery& recovery = *generation.record.mutable_running_recovery();
+  recovery.mutable_lost_hosts()->Assign(options_.declarations.lost_hosts.begin(),
+                                        options_.declarations.lost_hosts.end());
+  recovery.set_skips_unrecoverable(options_.skips_unrecoverable);
   store_.execute({.conditions = {{metadata::kGenerationKey, generation.revision}},
-                  .puts = {{metadata::kGenerationKey, metadata::encode_value(generation.record)}}},
+                  .puts = {{metadata::kGenerationKey, metadata::encode_value(generation.record)},
+                           {.key = metadata::kRecoveryLeaseKey, .lease = lease}}},
                  lifetime_.guard([this](const absl::StatusOr<TransactionResult>& result) {
                    if (!result.ok()) return retry_round(result.status());
                    if (!result->is_applied) return retry_round(make_superseded_error());
                    lock_revision_ = result->revision;
-                   generation_ = rebuilt_.report.generation();
-                   surveyed_volume_count_ = rebuilt_.report.volume_count();
+                   generation_.set_number(rebuilt_.report.generation());
+                   generation_.set_id(std::max<uint64_t>(loop_.draw_random(), 1));
                    on_seal_();
                    spdlog::info("sealing {} hosts for generation {}", inventories_.size(),
-                                generation_);
+                                generation_.number());
                    deadline_ = loop_.get_time() + kPhaseTimeout;
                    inventories_.clear();
                    start_round();
@@ -200,7 +241,6 @@ void MetadataRecovery::plan_transactions() {
     get_open_transaction().deletes.push_back(key);
   }
   spdlog::info("writing {} volumes", rebuilt_.report.volume_count());
-  deadline_ = loop_.get_time() + kWriteTimeout;
   pending_count_ = kParallelTransactionCount;
   for (size_t index = 0; index < kParallelTransactionCount; ++index) write_next_transaction();
 }
@@ -218,15 +258,15 @@ void MetadataRecovery::write_next_transaction() {
 }
 
 void MetadataRecovery::open_generation() {
-  proto::Generation generation;
-  generation.set_number(generation_);
-  generation.set_id(std::max<uint64_t>(loop_.draw_random(), 1));
-  generation.set_min_host_count(rebuilt_.min_host_count);
-  const std::string value = metadata::encode_value(generation);
+  // A skipped host may have stored the seal, although its reply was lost.
+  generation_.set_lists_sealed_replicas(!has_skipped_sealed_host_ &&
+                                        rebuilt_.report.unrecoverable_volumes().empty());
+  generation_.set_may_lack_volumes(rebuilt_.may_lack_volumes);
+  for (const VolumeId id : rebuilt_.ended_volume_ids) generation_.add_ended_volume_ids(id.value());
+  const std::string value = metadata::encode_value(generation_);
   Transaction transaction{.conditions = {{metadata::kGenerationKey, lock_revision_}},
-                          .puts = {{metadata::kGenerationKey, value}}};
-  // A host ends the attachment of an absent volume only if this key is as new as the generation.
-  if (rebuilt_.has_all_volumes) transaction.puts.push_back({.key = metadata::kLastDeletionKey});
+                          .puts = {{metadata::kGenerationKey, value}},
+                          .deletes = {metadata::kRecoveryLeaseKey}};
   execute_with_retries(std::move(transaction), [this, value](const TransactionResult& result) {
     // An attempt that timed out may have been applied.
     const bool is_open = result.is_applied || result.current.at(0).value == value;
@@ -240,7 +280,7 @@ void MetadataRecovery::execute_with_retries(Transaction transaction,
       transaction, lifetime_.guard([this, transaction, done = std::move(done)](
                                        const absl::StatusOr<TransactionResult>& result) mutable {
         if (result.ok()) return done(*result);
-        if (loop_.get_time() >= deadline_) return finish(result.status());
+        spdlog::warn("waiting for etcd: {}", format_status(result.status()));
         loop_.start_timer(loop_.get_time() + kRoundInterval,
                           lifetime_.guard([this, transaction, done = std::move(done)]() mutable {
                             execute_with_retries(std::move(transaction), std::move(done));
@@ -250,10 +290,13 @@ void MetadataRecovery::execute_with_retries(Transaction transaction,
 
 void MetadataRecovery::finish(absl::StatusOr<proto::RecoveryReport> result) {
   lifetime_.reset();
+  lease_timer_.cancel();
   if (!result.ok() && is_sealing()) {
-    result = absl::Status(result.status().code(),
-                          fmt::format("{}\nGuests wait until a recovery finishes.",
-                                      std::string(result.status().message())));
+    result = absl::Status(
+        result.status().code(),
+        fmt::format("{}\nGuests wait until a recovery finishes. Repeat this one; the placement "
+                    "service tries to as well.",
+                    std::string(result.status().message())));
   }
   done_(std::move(result));
 }

@@ -13,6 +13,9 @@ struct RecoveryOptions {
   Declarations declarations;
   bool skips_unrecoverable = false;  // Otherwise an unrecoverable volume is an error.
   bool is_dry_run = false;
+  // If not zero, the run repeats the one that froze the generation at this revision of etcd, and
+  // fails if another one has started since.
+  Revision resumed_revision = 0;
 };
 
 // One run of `remora metadata recover`:
@@ -20,7 +23,8 @@ struct RecoveryOptions {
 // 2. Freezes the generation. The revision of that write is a lock for the remaining steps.
 // 3. Seal: each host fences every running epoch and reports its replicas. Guests now wait.
 // 4. Writes the rebuilt keys, and opens the next generation.
-// A run that fails or is killed after step 1 leaves the metadata frozen, and is simply repeated.
+// A run that fails or is killed after step 1 leaves the metadata frozen, and is simply repeated:
+// by the operator, or by a RecoveryResumer once the run's lease has expired.
 class MetadataRecovery {
  public:
   // `store` has no GenerationGuard. `network` has an administrator's certificate.
@@ -35,10 +39,14 @@ class MetadataRecovery {
   void start_round();
   void collect_inventories();
   void finish_round();
-  void skip_unneeded_hosts();
+  void update_rebuilt_metadata();
+  void skip_failed_hosts();
+  std::map<std::string, absl::Status> list_missing_hosts() const;
   std::string describe_missing_hosts() const;
-  void retry_round(const absl::Status& cause, Duration deadline_extension = {});
-  void freeze_generation();
+  void retry_round(const absl::Status& cause);
+  void acquire_lease();
+  void renew_lease(LeaseId lease);
+  void freeze_generation(LeaseId lease);
   void plan_transactions();
   void write_next_transaction();
   void open_generation();
@@ -62,11 +70,12 @@ class MetadataRecovery {
   RebuiltMetadata rebuilt_;
 
   Revision lock_revision_ = 0;
-  uint64_t generation_ = 0;  // The one that the hosts are sealed for.
-  size_t surveyed_volume_count_ = 0;
+  proto::Generation generation_;  // The one that the hosts are sealed for.
+  bool has_skipped_sealed_host_ = false;
   std::deque<Transaction> transactions_;
   rpc::HostChannels channels_;
   Timer timer_;
+  Timer lease_timer_{loop_};
   Lifetime lifetime_;
 };
 

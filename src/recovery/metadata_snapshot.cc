@@ -14,14 +14,13 @@ Snapshot make_snapshot(const std::vector<KeyValue>& entries) {
   Snapshot snapshot;
   for (const KeyValue& entry : entries) {
     if (entry.key != metadata::kLeaderKey && entry.key != metadata::kSuccessionKey &&
-        entry.key != metadata::kMaintenanceKey &&
+        entry.key != metadata::kMaintenanceKey && entry.key != metadata::kRecoveryLeaseKey &&
         !entry.key.starts_with(metadata::kWatermarkPrefix) &&
         !entry.key.starts_with(metadata::kEventPrefix)) {
       snapshot.emplace(entry.key, entry);
     }
   }
-  const uint64_t generation =
-      metadata::decode_generation(find_entry(snapshot, metadata::kGenerationKey)).record.number();
+  const uint64_t generation = find_generation(snapshot).number();
   for (auto& [key, entry] : snapshot) {
     if (key == metadata::kGenerationKey) continue;
     entry.revision = metadata::tag_revision(generation, entry.revision);
@@ -54,8 +53,7 @@ void SnapshotReader::finish_read(absl::StatusOr<Snapshot> result) {
 }
 
 absl::StatusOr<std::string> encode_backup(const Snapshot& snapshot) {
-  if (metadata::decode_generation(find_entry(snapshot, metadata::kGenerationKey))
-          .record.is_frozen()) {
+  if (find_generation(snapshot).is_frozen()) {
     return absl::FailedPreconditionError(
         "the metadata is frozen; run `remora metadata recover` before the next backup");
   }
@@ -89,6 +87,10 @@ Revision find_last_volume_revision(const Snapshot& snapshot) {
     if (key.starts_with(metadata::kVolumePrefix)) revision = std::max(revision, entry.revision);
   }
   return revision;
+}
+
+proto::Generation find_generation(const Snapshot& snapshot) {
+  return metadata::decode_generation(find_entry(snapshot, metadata::kGenerationKey)).record;
 }
 
 size_t count_keys(const Snapshot& snapshot, std::string_view prefix) {

@@ -7,8 +7,12 @@
 #include <string>
 
 #include "io/key_value_store.h"
+#include "proto/recovery.pb.h"
 
 namespace remora::recovery {
+
+// The value of metadata::kLastDeletionKey when a recovery has rewritten it. A deletion's is empty.
+inline constexpr const char* kNoDeletionValue = "recovery";
 
 // By key. Revisions include the generation, except that of the generation key. Omits the leader,
 // the maintenance grants, the watermarks and the events, which a recovery never reads.
@@ -39,6 +43,7 @@ std::optional<Snapshot> decode_backup(std::string content);
 
 // Returns the revision of the last change or deletion of a volume, which only a loss lowers.
 Revision find_last_volume_revision(const Snapshot& snapshot);
+proto::Generation find_generation(const Snapshot& snapshot);
 size_t count_keys(const Snapshot& snapshot, std::string_view prefix);
 // Returns revision zero if the key is absent.
 KeyValue find_entry(const Snapshot& snapshot, const std::string& key);

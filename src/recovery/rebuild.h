@@ -7,17 +7,9 @@
 #include <string>
 
 #include "proto/recovery.pb.h"
-#include "recovery/metadata_snapshot.h"
+#include "recovery/recovery_facts.h"
 
 namespace remora::recovery {
-
-using Inventories = std::map<std::string, proto::Inventory>;  // By host.
-
-// What the operator has stated.
-struct Declarations {
-  std::set<std::string> lost_hosts;        // They take no part, and may return.
-  std::set<std::string> accepted_volumes;  // By name. Their records need no proof.
-};
 
 struct RebuiltMetadata {
   // Every volume, name, attachment and tombstone key, and those others that etcd must gain.
@@ -25,8 +17,8 @@ struct RebuiltMetadata {
   std::set<std::string> obsolete_keys;  // Of etcd.
   std::set<std::string> named_hosts;    // By a volume's record, or by another host.
   std::set<std::string> removed_hosts;  // Since the backup or the snapshot that lists them.
-  size_t min_host_count = 0;            // For proto::Generation.
-  bool has_all_volumes = false;         // A volume that `values` lacks was deleted.
+  std::set<VolumeId> ended_volume_ids;  // For proto::Generation.
+  bool may_lack_volumes = false;        // The same.
   proto::RecoveryReport report;
 };
 

@@ -1,7 +1,6 @@
 #include "recovery/rebuild.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/generation.h"
@@ -9,6 +8,7 @@
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 #include "proto/copy_limits.pb.h"
+#include "replication/record/witnesses.h"
 
 namespace remora::recovery {
 namespace {
@@ -16,6 +16,7 @@ namespace {
 using testing::ElementsAre;
 
 constexpr int kHostCount = 5;
+constexpr uint64_t kGenerationId = 77;
 
 std::string get_host_name(int index) { return fmt::format("host{}", index); }
 uint64_t get_replica_id(uint64_t volume_id, int host_index) { return volume_id * 10 + host_index; }
@@ -40,6 +41,7 @@ proto::VersionedRecord make_record(uint64_t id, Revision revision,
     member.set_store_id(index + 1);
     member.set_role(proto::ROLE_FULL);
   }
+  initialize_witnesses(record);
   return copy;
 }
 
@@ -118,26 +120,8 @@ TEST_F(RebuildTest, RemovesASingleDeletedMemberIfThreeOthersRemain) {
   EXPECT_EQ(get_record(1).members_size(), 3);
   EXPECT_EQ(get_record(1).members(1).host(), "host2");
   EXPECT_EQ(get_record(2).members_size(), 3);
-  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));  // W22: volume 3.
-  EXPECT_TRUE(has_tombstone(3, 0));
-}
-
-// W82.
-TEST_F(RebuildTest, ReplicasOfFormerMembersDoNotUndoADeletion) {
-  add_replica(0, make_record(1, 10, {0, 1, 2}));
-  add_replica(1, make_record(1, 15, {1, 2, 3}));
-  add_replica(2, make_record(1, 20, {2, 3, 4}));
-  for (const int index : {3, 4}) {
-    inventories[get_host_name(index)].add_deleted_replica_ids(get_replica_id(1, index));
-  }
-  rebuild();
-  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));
-
-  // L5: a recovery of version 0.4.0 may have written an outdated record.
-  inventories["host2"].mutable_replicas(0)->mutable_record()->set_revision(
-      metadata::tag_revision(1, 2));
-  rebuild();
-  EXPECT_EQ(result.report.volume_count(), 1);
+  EXPECT_EQ(get_record(3).members_size(), 5);
+  EXPECT_FALSE(has_tombstone(3, 0));
 }
 
 TEST_F(RebuildTest, IgnoresAClaimOfAnOutdatedRecordWhateverItsRevision) {
@@ -247,17 +231,9 @@ class PartialRebuildTest : public RebuildTest {
     for (const auto& [key, value] : result.values) etcd[key] = {key, value, revision};
     proto::Generation generation;
     generation.set_number(result.report.generation());
-    generation.set_min_host_count(result.min_host_count);
+    generation.set_id(kGenerationId);
     etcd[metadata::kGenerationKey] = {metadata::kGenerationKey, metadata::encode_value(generation),
                                       3};
-  }
-  void add_host_to_backup(int index, uint64_t store_id) {
-    proto::HostRecord host;
-    host.set_name(get_host_name(index));
-    host.set_address("127.0.0.1:7000");
-    host.add_store_ids(store_id);
-    const std::string key = metadata::get_host_key(host.name());
-    backup[key] = {key, metadata::encode_value(host), 5};
   }
   static proto::VersionedRecord make_detached_record(Revision revision,
                                                      std::initializer_list<int> host_indexes) {
@@ -303,28 +279,57 @@ TEST_F(PartialRebuildTest, ReplicaAheadOfEveryMemberGetsNoTombstone) {
   EXPECT_FALSE(has_tombstone(1, 3));
 }
 
-// L7.
-TEST_F(PartialRebuildTest, DataIsProvenByAllMembersOrByAllHostsButTwo) {
-  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
-  lose_hosts({3, 5});
+TEST_F(PartialRebuildTest, DataIsProvenByAllWitnessesButTwoWhateverOtherHostsAreAbsent) {
+  add_replicas(make_record(1, 10, {0, 1, 2, 3, 4}));
+  lose_hosts({3, 4, 5, 6, 7});
   rebuild();
   EXPECT_FALSE(get_record(1).has_missing_proof());
 
-  add_replicas(make_record(2, 20, {0, 1, 2}));
-  inventories["host4"].mutable_host()->add_store_ids(99);  // It could not be read.
+  lose_hosts({2});
   rebuild();
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
-  EXPECT_FALSE(get_record(2).has_missing_proof());
+  EXPECT_THAT(get_record(1).missing_proof().awaited_hosts(),
+              ElementsAre("host2", "host3", "host4"));
 }
 
-// L7.
-TEST_F(PartialRebuildTest, AbsentHostsCannotBeCountedWithoutAListOfHosts) {
-  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
-  inventories.erase("host3");
-  declarations.lost_hosts = {"host3"};
+TEST_F(PartialRebuildTest, WitnessWithoutItsStoredRecordProvesNothing) {
+  using Fault = void (*)(proto::Inventory&);
+  const std::map<std::string, Fault> faults{
+      {"replaced store", [](proto::Inventory& inventory) { inventory.set_store_ids(0, 99); }},
+      {"rolled-back store",
+       [](proto::Inventory& inventory) {
+         proto::Inventory::Store& store = *inventory.add_stores();
+         store.set_id(inventory.store_ids(0));
+         store.set_is_rolled_back(true);
+       }},
+      {"deleted replica", [](proto::Inventory& inventory) {
+         inventory.add_deleted_replica_ids(get_replica_id(1, 2));
+       }}};
+  add_replicas(make_record(1, 10, {0, 1, 2, 3, 4}));
+  lose_hosts({0, 1});
+  inventories["host2"].clear_replicas();
+  const proto::Inventory intact_inventory = inventories["host2"];
+  for (const auto& [name, apply_fault] : faults) {
+    etcd.clear();
+    apply_fault(inventories["host2"] = intact_inventory);
+    for (int repetition = 0; repetition < 3; ++repetition) {
+      rebuild();
+      EXPECT_FALSE(metadata::is_data_proven(get_record(1))) << name;
+      open_generation();
+    }
+  }
+}
+
+TEST_F(PartialRebuildTest, RecordWithoutWitnessesNeedsAllMembers) {
+  proto::VersionedRecord copy = make_record(1, 10, {0, 1, 2, 3});
+  copy.mutable_record()->clear_witness_quorum();
+  for (proto::Member& member : *copy.mutable_record()->mutable_members()) member.clear_is_witness();
+  add_replicas(copy);
+  lose_hosts({4, 5, 6});
   rebuild();
-  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
-  open_generation();
+  EXPECT_FALSE(get_record(1).has_missing_proof());
+
+  lose_hosts({3});
   rebuild();
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
 }
@@ -339,61 +344,18 @@ TEST_F(PartialRebuildTest, BackupWhoseStoresWereReplacedRevivesNoVolume) {
   EXPECT_EQ(result.report.volume_count(), 0);
 }
 
-// G43.
-TEST_F(PartialRebuildTest, IntactEtcdProvesARecordWhoseOwnerAndThreeMembersWereSurveyed) {
-  proto::VersionedRecord copy = make_record(1, 10, {0, 1, 2, 3});
-  add_replicas(copy);
-  lose_hosts({3, 4, 5});
-  const auto is_proven = [&](const proto::VersionedRecord& current) {
-    add_keys(etcd, current);
-    rebuild();
-    return !get_record(1).has_missing_proof();
-  };
-  EXPECT_TRUE(is_proven(copy));
-  open_generation();
-  rebuild();
-  EXPECT_FALSE(get_record(1).has_missing_proof());
-
-  EXPECT_FALSE(is_proven(make_record(1, 9, {0, 1, 2, 3})));
-  proto::VersionedRecord absent_owner = make_record(1, 11, {0, 1, 2, 3});
-  absent_owner.mutable_record()->mutable_attachment()->set_host("host4");
-  EXPECT_FALSE(is_proven(absent_owner));
-  proto::VersionedRecord excluded_member = make_record(1, 11, {0, 1, 2, 3});
-  excluded_member.mutable_record()->mutable_members(1)->set_is_excluded(true);
-  EXPECT_FALSE(is_proven(excluded_member));
-  proto::Generation generation;
-  generation.set_is_frozen(true);
-  etcd[metadata::kGenerationKey] = {metadata::kGenerationKey, metadata::encode_value(generation),
-                                    1};
-  EXPECT_FALSE(is_proven(copy));
-}
-
-// L7: the first recovery writes no record for host4, so the daemons forget it.
-TEST_F(PartialRebuildTest, RepetitionThatNamesFewerHostsProvesNothing) {
-  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
-  lose_hosts({0, 1});
+// No source names host4, which has joined after every list of hosts.
+TEST_F(PartialRebuildTest, HostThatNobodyNamesMayHoldANewerRecord) {
+  add_replicas(make_record(1, 10, {0, 1, 2}));
+  for (const int index : {0, 1, 4}) add_replica(index, make_record(1, 20, {0, 1, 2, 4}));
   inventories.erase("host4");
-  declarations.lost_hosts.insert("host4");
-  rebuild();
-  open_generation();
-  declarations.lost_hosts.erase("host4");
+  lose_hosts({0, 1});
   rebuild();
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
 }
 
-// Known issue L7: host4 has joined after every list of hosts, and the operator does not name it.
-TEST_F(PartialRebuildTest, HostThatNobodyNamesMayHoldANewerRecord) {
-  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
-  add_replica(4, make_record(1, 20, {0, 1, 2, 3, 4}));
-  inventories.erase("host4");
-  lose_hosts({0, 1});
-  rebuild();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(metadata::is_data_proven(get_record(1))), "is_data_proven");
-}
-
 // W71.
 TEST_F(PartialRebuildTest, RepetitionKeepsTheHostsOfOmittedVolumesUntilTheyAreSurveyed) {
-  inventories["host0"].set_recorded_host_count(2);
   const Inventories all_inventories = inventories;
   lose_hosts({2, 3, 4});
   rebuild();
@@ -402,57 +364,29 @@ TEST_F(PartialRebuildTest, RepetitionKeepsTheHostsOfOmittedVolumesUntilTheyAreSu
   for (int repetition = 0; repetition < 2; ++repetition) {
     open_generation();
     rebuild();
-    EXPECT_FALSE(result.has_all_volumes);
+    EXPECT_TRUE(result.may_lack_volumes);
     EXPECT_THAT(result.report.unsurveyed_hosts(), ElementsAre("host2", "host3", "host4"));
   }
   inventories = all_inventories;
   rebuild();
-  EXPECT_TRUE(result.has_all_volumes);
+  EXPECT_FALSE(result.may_lack_volumes);
   EXPECT_TRUE(result.obsolete_keys.contains(metadata::get_omitted_volumes_key("host2")));
 }
 
-// W71: the labels record the lower host count after the first recovery.
-TEST_F(PartialRebuildTest, RepetitionCountsTheUnnamedHostsOfOmittedVolumes) {
-  for (const int index : {2, 3, 4}) inventories.erase(get_host_name(index));
-  inventories["host0"].set_recorded_host_count(kHostCount);
+TEST_F(PartialRebuildTest, AttachmentOfAnUnknownVolumeEndsOnlyIfAllOfItsHostsAreSurveyed) {
+  inventories["host0"].add_owned_volume_ids(1);
+  proto::AttachedVolume& attached = *inventories["host0"].add_attached_volumes();
+  attached.set_id(1);
+  for (const int index : {2, 3, 4}) attached.add_member_hosts(get_host_name(index));
+  const std::string key = metadata::get_omitted_volumes_key("host0");
   rebuild();
-  open_generation();
-  inventories["host0"].set_recorded_host_count(2);
-  rebuild();
-  EXPECT_FALSE(result.has_all_volumes);
-}
+  EXPECT_THAT(result.ended_volume_ids, ElementsAre(VolumeId(1)));
+  EXPECT_FALSE(result.values.contains(key));
 
-// G57.
-TEST_F(PartialRebuildTest, HostCountOfARecoveryDoesNotApplyToLaterRecords) {
-  add_replicas(make_record(1, 10, {0, 1, 2, 4}));
-  lose_hosts({4, 5, 6});
+  inventories.erase("host4");  // No other source names it.
   rebuild();
-  open_generation();
-  declarations = {};
-  inventories["host0"].clear_registered_hosts();
-  add_replicas(make_record(2, metadata::tag_revision(1, 10), {0, 1, 2, 3}));
-  lose_hosts({3});
-  rebuild();
-  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
-  EXPECT_FALSE(get_record(2).has_missing_proof());
-}
-
-// L57: host0, host1 and the former store of host4 may have stored a newer record.
-TEST_F(PartialRebuildTest, HostWithAReplacedStoreProvesNothing) {
-  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
-  lose_hosts({0, 1});
-  add_host_to_backup(4, /*store_id=*/5);
-  rebuild();
-  EXPECT_TRUE(metadata::is_data_proven(get_record(1)));
-  add_host_to_backup(4, /*store_id=*/99);
-  rebuild();
-  EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
-  backup.clear();
-  for (int repetition = 0; repetition < 2; ++repetition) {
-    open_generation();
-    rebuild();
-    EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
-  }
+  EXPECT_THAT(result.ended_volume_ids, ElementsAre());
+  EXPECT_TRUE(result.values.contains(key));
 }
 
 // W22.
@@ -476,18 +410,33 @@ TEST_F(PartialRebuildTest, RestoredEtcdWhoseStoresWereReplacedKeepsOnlyUnattache
 }
 
 TEST_F(PartialRebuildTest, AcceptanceAbandonsMembersOnAtMostTwoHosts) {
-  add_replicas(make_record(1, 10, {0, 1, 2, 3}));
+  add_replicas(make_record(1, 10, {0, 1, 2}));
   declarations.accepted_volumes = {"db"};
-  lose_hosts({2, 3, 4});
+  lose_hosts({1, 2});
   rebuild();
   EXPECT_FALSE(get_record(1).has_missing_proof());
-  EXPECT_EQ(get_record(1).members_size(), 2);
+  EXPECT_EQ(get_record(1).members_size(), 1);
   EXPECT_FALSE(has_tombstone(1, 2));
 
-  lose_hosts({1});
+  add_replica(3, make_record(1, 20, {0, 1, 2, 3}));
+  lose_hosts({0});
   rebuild();
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
   EXPECT_EQ(get_record(1).members_size(), 4);
+}
+
+TEST_F(PartialRebuildTest, AcceptanceAbandonsAThirdMemberOnlyIfItIsExcludedAndCovered) {
+  proto::VersionedRecord copy = make_record(1, 10, {0, 1, 2, 3, 4});
+  copy.mutable_record()->mutable_members(0)->set_is_excluded(true);
+  copy.mutable_record()->set_committed_sequence(5);
+  add_replicas(copy);
+  declarations.accepted_volumes = {"db"};
+  lose_hosts({0, 1, 2});
+  for (const uint64_t complete_through : {4, 5}) {
+    inventories["host3"].mutable_replicas(0)->set_complete_through(complete_through);
+    rebuild();
+    EXPECT_EQ(metadata::is_data_proven(get_record(1)), complete_through == 5);
+  }
 }
 
 // L7: the claimant would skip the check of `missing_proof`.
@@ -602,11 +551,14 @@ class DeletedVolumeRebuildTest : public PartialRebuildTest {
  protected:
   static constexpr Revision kDeletionRevision = 11;
 
-  void add_volume_markers(std::initializer_list<int> host_indexes) {
+  void add_volume_markers(std::initializer_list<int> host_indexes,
+                          Revision revision = kDeletionRevision,
+                          std::initializer_list<uint64_t> generation_ids = {}) {
     for (const int index : host_indexes) {
       proto::VolumeDeletion& marker = *inventories[get_host_name(index)].add_volume_markers();
       marker.set_volume_id(1);
-      marker.set_revision(kDeletionRevision);
+      marker.set_revision(revision);
+      marker.mutable_generation_ids()->Assign(generation_ids.begin(), generation_ids.end());
     }
   }
   void add_deletion_key(Snapshot& snapshot, uint64_t volume_id = 1) const {
@@ -626,31 +578,70 @@ class DeletedVolumeRebuildTest : public PartialRebuildTest {
   const std::string deletion_key = metadata::get_deletion_key(VolumeId(1));
 };
 
-// W83.
-TEST_F(DeletedVolumeRebuildTest, VolumeMarkersOfTwoUnlistedHostsOutrankARecord) {
-  add_replica(0, make_detached_record(10, {0, 1, 2}));
+TEST_F(DeletedVolumeRebuildTest, VolumeMarkerOfOneUnlistedHostOutranksARecord) {
+  add_replicas(make_detached_record(10, {0, 1, 2}));
   add_volume_markers({3});
-  EXPECT_EQ(count_rebuilt_volumes(), 1);
-  add_volume_markers({4});
+  EXPECT_EQ(count_rebuilt_volumes(), 0);
+  EXPECT_TRUE(has_tombstone(1, 0));
+  EXPECT_TRUE(result.values.contains(deletion_key));
+}
+
+TEST_F(DeletedVolumeRebuildTest, ReplicasOfFormerMembersDoNotUndoADeletion) {
+  add_replica(0, make_record(1, 5, {0, 1, 2}));
+  add_replica(1, make_record(1, 7, {1, 2, 3}));
+  add_replica(2, make_record(1, 10, {2, 3, 4}));
+  add_volume_markers({3, 4});
+  rebuild();
+  EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));
+}
+
+TEST_F(DeletedVolumeRebuildTest, VolumeStaysDeletedIfTwoMembersOfItsRecordHaveLostTheirStores) {
+  add_replica(0, make_detached_record(10, {0, 1, 2}));
+  for (const int index : {1, 2}) inventories[get_host_name(index)].set_store_ids(0, 90 + index);
+  add_volume_markers({1, 2});
   EXPECT_EQ(count_rebuilt_volumes(), 0);
   EXPECT_TRUE(has_tombstone(1, 0));
 }
 
-TEST_F(DeletedVolumeRebuildTest, VolumeMarkersDoNotDeleteThreePossibleCopies) {
-  for (const int index : {0, 1}) add_replica(index, make_detached_record(10, {0, 1, 2}));
-  add_volume_markers({3, 4});
-  lose_hosts({2});
-  EXPECT_EQ(count_rebuilt_volumes(), 1);
-  EXPECT_FALSE(result.values.contains(deletion_key));
+TEST_F(DeletedVolumeRebuildTest, ReplicaIsKeptWhileThreeMembersAreOnUnsurveyedHosts) {
+  add_replica(0, make_detached_record(10, {0, 1, 2, 3}));
+  add_volume_markers({4});
+  lose_hosts({1, 2, 3});
+  EXPECT_EQ(count_rebuilt_volumes(), 0);
+  EXPECT_FALSE(has_tombstone(1, 0));
 }
 
-// Known issue W83: the replaced stores of hosts 1 and 2 count as possible copies.
-TEST_F(DeletedVolumeRebuildTest, VolumeReturnsIfTwoMembersOfItsRecordHaveLostTheirStores) {
-  add_replica(0, make_detached_record(10, {0, 1, 2}));
-  for (const int index : {1, 2}) inventories[get_host_name(index)].set_store_ids(0, 90 + index);
-  add_volume_markers({1, 2});
+TEST_F(DeletedVolumeRebuildTest, DeletionOutranksOnlyTheRecordsOfGenerationsThatItNames) {
+  proto::Inventory::Replica& replica =
+      add_replica(0, make_detached_record(metadata::tag_revision(1, 20), {0, 1, 2}));
+  add_volume_markers({3}, metadata::tag_revision(1, 500), {101});
+  add_volume_markers({4}, metadata::tag_revision(2, 5), {101, 102});
+  for (const uint64_t generation_id : {0, 999, 101}) {
+    replica.set_generation_id(generation_id);
+    EXPECT_EQ(count_rebuilt_volumes(), generation_id == 101 ? 0 : 1);
+    EXPECT_EQ(has_tombstone(1, 0), generation_id == 101);
+    EXPECT_EQ(result.values.contains(deletion_key), generation_id == 101);
+  }
+}
+
+TEST_F(DeletedVolumeRebuildTest, DeletionInARepeatedGenerationDoesNotOutrankEtcd) {
+  add_replicas(make_detached_record(10, {0, 1, 2}));
   rebuild();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.volume_count(), 0), "volume_count");
+  open_generation();
+  add_volume_markers({3}, metadata::tag_revision(1, 500), {kGenerationId + 1});
+  EXPECT_EQ(count_rebuilt_volumes(), 1);
+}
+
+TEST_F(DeletedVolumeRebuildTest, DeletionEndsOnlyTheAttachmentOfAnEarlierRecord) {
+  proto::AttachedVolume& attached = *inventories["host0"].add_attached_volumes();
+  attached.set_id(1);
+  add_volume_markers({4});
+  lose_hosts({1, 2, 3});
+  for (const Revision revision : {kDeletionRevision - 1, kDeletionRevision}) {
+    attached.set_revision(revision);
+    rebuild();
+    EXPECT_EQ(result.ended_volume_ids.contains(VolumeId(1)), revision < kDeletionRevision);
+  }
 }
 
 // The rebuilt record of an attached volume is a claim, so the replica's copy remains the newest.
@@ -683,22 +674,12 @@ TEST_F(DeletedVolumeRebuildTest, DeletionKeyOutranksOnlyAnEarlierBackupOfItsVolu
   EXPECT_EQ(count_rebuilt_volumes(), 1);
 }
 
-TEST_F(DeletedVolumeRebuildTest, DeletionKeyDeletesNoReplica) {
-  add_deletion_key(etcd);
-  add_replica(0, make_detached_record(10, {0, 1, 2}));
-  EXPECT_EQ(count_rebuilt_volumes(), 1);
-  EXPECT_TRUE(result.obsolete_keys.contains(deletion_key));
-}
-
-TEST_F(DeletedVolumeRebuildTest, KeepsNoDeletionKeyOfAVolumeThatMayHaveReturned) {
+TEST_F(DeletedVolumeRebuildTest, DeletionKeyDeletesNoReplicaOfARestoredVolume) {
   add_deletion_key(etcd);
   add_deletion_key(backup);
-  ++backup[deletion_key].revision;
-  add_keys(backup, make_record(2, 30));  // etcd lacks this revision.
-  add_volume_markers({3, 4});
-  lose_hosts({0, 1, 2});
-  rebuild();
-  EXPECT_FALSE(result.values.contains(deletion_key));
+  add_replica(0, make_detached_record(metadata::tag_revision(1, 2), {0, 1, 2}));
+  EXPECT_EQ(count_rebuilt_volumes(), 1);
+  EXPECT_FALSE(has_tombstone(1, 0));
   EXPECT_TRUE(result.obsolete_keys.contains(deletion_key));
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/types.h"
-#include "metadata/generation.h"
+#include "replication/record/witnesses.h"
 
 namespace remora::recovery {
 namespace {
@@ -23,17 +23,8 @@ proto::MissingProof make_missing_proof(const std::set<std::string>& hosts, bool 
 
 }  // namespace
 
-// A snapshot from after the replacement has each record that its generation has proven.
-bool SurveyScope::Replacement::may_have_lost_record_after(int64_t record_revision) const {
-  return record_revision < revision &&
-         (host_revision < revision ||
-          metadata::get_generation(record_revision) < metadata::get_generation(host_revision));
-}
-
 void SurveyScope::add_inventory(const std::string& host, const proto::Inventory& inventory) {
-  registered_hosts_.insert(host);
-  raise_min_host_count(inventory.registered_hosts_size());
-  raise_min_host_count(inventory.recorded_host_count());
+  answering_hosts_.insert(host);
   store_ids_.insert(inventory.store_ids().begin(), inventory.store_ids().end());
   deleted_replica_ids_.insert(inventory.deleted_replica_ids().begin(),
                               inventory.deleted_replica_ids().end());
@@ -42,50 +33,12 @@ void SurveyScope::add_inventory(const std::string& host, const proto::Inventory&
   }
   // The host record has no store_ids after a start without a watermark.
   for (const proto::Inventory::Store& store : inventory.stores()) {
-    if (store.is_new()) hosts_with_missing_stores_.insert(host);
-    if (store.replacement_revision() != 0) {
-      int64_t& revision = replacements_[host].revision;
-      revision = std::max(revision, store.replacement_revision());
-    }
     if (store.is_rolled_back()) store_ids_.erase(store.id());
     if (!store_ids_.contains(store.id())) unsurveyed_hosts_.insert(host);
   }
 }
 
-void SurveyScope::add_registered_host(const std::string& host) {
-  if (registered_hosts_.insert(host).second) unsurveyed_hosts_.insert(host);
-}
-
-void SurveyScope::add_host_record(const proto::HostRecord& host, int64_t revision) {
-  if (const auto entry = replacements_.find(host.name()); entry != replacements_.end()) {
-    entry->second.host_revision = std::max(entry->second.host_revision, revision);
-  }
-  add_registered_host(host.name());
-  for (const uint64_t id : host.store_ids()) {
-    if (!store_ids_.contains(id)) hosts_with_missing_stores_.insert(host.name());
-  }
-}
-
-size_t SurveyScope::get_host_count() const {
-  return std::max<size_t>(
-      {min_host_count_, previous_generation_.min_host_count(), count_named_hosts()});
-}
-
-bool SurveyScope::may_lack_volumes() const {
-  return get_host_count() - count_named_hosts() + unsurveyed_hosts_.size() >= size_t{kCopyCount};
-}
-
-size_t SurveyScope::count_named_hosts() const {
-  return registered_hosts_.size() +
-         std::ranges::count_if(unsurveyed_hosts_, [&](const std::string& host) {
-           return !registered_hosts_.contains(host);
-         });
-}
-
-bool SurveyScope::has_surveyed_all_hosts() const {
-  return unsurveyed_hosts_.empty() && min_host_count_ > 0 &&
-         count_named_hosts() == get_host_count();
-}
+bool SurveyScope::may_lack_volumes() const { return std::ssize(unsurveyed_hosts_) >= kCopyCount; }
 
 // A takeover seals all counted hosts but two, and at least one.
 bool SurveyScope::intersects_every_seal(const proto::VolumeRecord& record) const {
@@ -94,15 +47,6 @@ bool SurveyScope::intersects_every_seal(const proto::VolumeRecord& record) const
     if (is_surveyed(member) && !member.is_excluded()) hosts.insert(member.host());
   }
   return std::ssize(hosts) >= kCopyCount;
-}
-
-// Only these hosts, or a takeover, change the members. A handover is stored on three hosts.
-bool SurveyScope::has_surveyed_writers(const proto::VolumeRecord& record) const {
-  for (const proto::Attachment* writer :
-       {&record.attachment(), &record.successor().attachment(), &record.deputy()}) {
-    if (!writer->host().empty() && !has_surveyed_host(writer->host())) return false;
-  }
-  return intersects_every_seal(record) && std::ssize(list_unsurveyed_members(record)) < kCopyCount;
 }
 
 std::set<std::string> SurveyScope::list_unsurveyed_members(
@@ -114,43 +58,31 @@ std::set<std::string> SurveyScope::list_unsurveyed_members(
   return hosts;
 }
 
-// A write that depends on a newer record needs that record on three hosts, and on a member of the
-// record before it. So all members are a proof, and so are all hosts but two.
+bool SurveyScope::intersects_every_change(const proto::VolumeRecord& record) const {
+  const auto is_seen = [this](const proto::Member& member) { return is_surveyed(member); };
+  if (is_record_proven(record, is_seen)) return true;
+  if (record.witness_quorum() != 0) return false;
+  // Without witnesses, any three hosts may have stored the next change.
+  std::set<std::string> hosts = unsurveyed_hosts_;
+  for (const proto::Member& member : record.members()) {
+    if (!has_store(member)) hosts.insert(member.host());
+  }
+  return std::ssize(hosts) < kCopyCount;
+}
+
 std::optional<proto::MissingProof> SurveyScope::find_missing_data_proof(
     const proto::VersionedRecord& newest) const {
-  std::set<std::string> hosts = list_unsurveyed_members(newest.record());
-  hosts.merge(list_unsurveyed_members(newest.claim()));
-  if (hosts.empty()) return std::nullopt;
-  // An unproven or omitted record keeps the revision of an earlier generation.
-  const bool was_proven =
-      metadata::get_generation(newest.revision()) >= previous_generation_.number();
-  // Lists that lack one host may lack any number.
-  const bool are_hosts_known =
-      count_named_hosts() >= (was_proven ? min_host_count_ : get_host_count()) &&
-      std::ranges::all_of(hosts, [&](const std::string& host) {
-        return registered_hosts_.contains(host) || removed_hosts_.contains(host);
-      });
-  std::set<std::string> candidates = unsurveyed_hosts_;
-  // An unsurveyed host may have the last copy of a record whose other stores were replaced.
-  if (!candidates.empty()) {
-    candidates.insert(hosts_with_missing_stores_.begin(), hosts_with_missing_stores_.end());
-    for (const auto& [host, replacement] : replacements_) {
-      if (replacement.may_have_lost_record_after(newest.revision())) candidates.insert(host);
-    }
-    if (!was_proven) {
-      candidates.insert(hosts_with_earlier_losses_.begin(), hosts_with_earlier_losses_.end());
-    }
-  }
+  const proto::VolumeRecord& record = newest.record();
+  if (intersects_every_change(record)) return std::nullopt;
   std::set<std::string> awaited_hosts;
-  for (const proto::VolumeRecord* record : {&newest.record(), &newest.claim()}) {
-    for (const proto::Member& member : record->members()) {
-      if (!has_store(member)) awaited_hosts.insert(member.host());
-    }
+  for (const proto::Member& member : record.members()) {
+    if (!is_possible_witness(record, member)) continue;
+    if (!has_store(member)) awaited_hosts.insert(member.host());
+    // The replacement of a deleted member may be on any host.
+    if (has_deletion_marker(member))
+      awaited_hosts.insert(unsurveyed_hosts_.begin(), unsurveyed_hosts_.end());
   }
-  candidates.insert(awaited_hosts.begin(), awaited_hosts.end());
-  if (are_hosts_known && std::ssize(candidates) < kCopyCount) return std::nullopt;
-  // The replacement of a deleted member may be on any host.
-  return make_missing_proof(awaited_hosts == hosts ? awaited_hosts : candidates,
+  return make_missing_proof(awaited_hosts.empty() ? list_unsurveyed_members(record) : awaited_hosts,
                             /*is_data_current=*/false);
 }
 

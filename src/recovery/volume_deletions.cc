@@ -1,67 +1,42 @@
 #include "recovery/volume_deletions.h"
 
 #include <algorithm>
-#include <ranges>
 
+#include "metadata/encoding.h"
+#include "metadata/generation.h"
 #include "metadata/keys.h"
-#include "metadata/volume_records.h"
 
 namespace remora::recovery {
 
-void VolumeDeletions::add_keys(const Snapshot& etcd) {
-  for (const auto& [key, entry] : etcd) {
+void VolumeDeletions::add_keys(const Snapshot& snapshot) {
+  const proto::Generation generation = find_generation(snapshot);
+  for (const auto& [key, entry] : snapshot) {
     if (!key.starts_with(metadata::kDeletionPrefix)) continue;
-    const auto deletion = metadata::decode_value<proto::VolumeDeletion>(entry);
-    if (deletion.ok()) key_revisions_[VolumeId(deletion->volume_id())] = deletion->revision();
-  }
-}
-
-void VolumeDeletions::add_markers(const std::string& host, const proto::Inventory& inventory) {
-  for (const proto::VolumeDeletion& deletion : inventory.volume_markers()) {
-    Revision& revision = marker_revisions_[VolumeId(deletion.volume_id())][host];
-    revision = std::max(revision, deletion.revision());
-  }
-}
-
-bool VolumeDeletions::has_key_after(VolumeId id, Revision revision) const {
-  const auto entry = key_revisions_.find(id);
-  return entry != key_revisions_.end() && entry->second > revision;
-}
-
-std::set<std::string> VolumeDeletions::list_hosts_with_marker_after(VolumeId id,
-                                                                    Revision revision) const {
-  const auto entry = marker_revisions_.find(id);
-  if (entry == marker_revisions_.end()) return {};
-  std::set<std::string> hosts;
-  for (const auto& [host, marker_revision] : entry->second) {
-    if (marker_revision > revision) hosts.insert(host);
-  }
-  return hosts;
-}
-
-void VolumeDeletions::remove_volume(VolumeId id) {
-  key_revisions_.erase(id);
-  marker_revisions_.erase(id);
-}
-
-std::map<std::string, std::string> VolumeDeletions::make_keys(bool includes_markers) const {
-  // Volumes share keys, and the newest deletion wins.
-  std::map<std::string, std::pair<Revision, VolumeId>> newest_deletions;
-  const auto add_deletion = [&](VolumeId id, Revision revision) {
-    auto& newest = newest_deletions[metadata::get_deletion_key(id)];
-    newest = std::max(newest, std::pair(revision, id));
-  };
-  for (const auto& [id, revision] : key_revisions_) add_deletion(id, revision);
-  if (includes_markers) {
-    for (const auto& [id, revisions] : marker_revisions_) {
-      add_deletion(id, std::ranges::max(std::views::values(revisions)));
+    auto deletion = metadata::decode_value<proto::VolumeDeletion>(entry);
+    if (!deletion.ok()) continue;
+    // The placement service writes no generation_ids.
+    if (generation.id() != 0 &&
+        metadata::get_generation(deletion->revision()) == generation.number()) {
+      deletion->add_generation_ids(generation.id());
     }
+    deletions_.push_back(*std::move(deletion));
   }
-  std::map<std::string, std::string> values;
-  for (const auto& [key, deletion] : newest_deletions) {
-    values[key] = metadata::make_deletion_put(deletion.second, deletion.first).value;
+}
+
+void VolumeDeletions::add_markers(const proto::Inventory& inventory) {
+  std::ranges::copy(inventory.volume_markers(), std::back_inserter(deletions_));
+}
+
+std::map<VolumeId, proto::VolumeDeletion> VolumeDeletions::select_final_deletions(
+    const std::map<VolumeId, Remains>& volumes) const {
+  std::map<VolumeId, proto::VolumeDeletion> final_deletions;
+  for (const proto::VolumeDeletion& deletion : deletions_) {
+    const VolumeId id(deletion.volume_id());
+    if (volumes.contains(id) && !volumes.at(id).precedes_deletion(deletion)) continue;
+    proto::VolumeDeletion& newest = final_deletions.try_emplace(id, deletion).first->second;
+    if (deletion.revision() > newest.revision()) newest = deletion;
   }
-  return values;
+  return final_deletions;
 }
 
 }  // namespace remora::recovery

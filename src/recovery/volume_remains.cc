@@ -59,30 +59,38 @@ void rename_volume(proto::VolumeRecord& record) {
 
 void Remains::add_record(proto::VersionedRecord copy) {
   proto::VolumeRecord& record = *copy.mutable_record();
+  last_generation_ =
+      std::max(last_generation_, metadata::get_generation(metadata::get_last_revision(copy)));
   // An unproven record keeps the rank of the copy from which it was made.
   if (record.has_missing_proof()) {
     copy.set_revision(record.missing_proof().source_revision());
     record.set_epoch(std::max(record.missing_proof().source_epoch(), record.opened_epoch()));
     record.clear_missing_proof();
   }
-  const Epoch epoch(std::max(record.epoch(), copy.claim().epoch()));
-  last_revision_ = std::max({last_revision_, copy.revision(),
-                             metadata::tag_revision(metadata::get_generation(epoch), 1)});
+  last_revision_ = std::max(last_revision_, metadata::get_last_revision(copy));
   size_bytes_ = std::max(size_bytes_, record.size_bytes());
   if (record.name().ends_with(get_rename_suffix(record))) new_name_ = record.name();
   newest_ = merge_records(newest_, copy);
 }
 
-void Remains::add_replica(Replica replica) { replicas_.push_back(replica); }
+void Remains::add_generation(const proto::Generation& generation) {
+  if (generation.number() != 0 && metadata::get_generation(last_revision_) == generation.number())
+    generation_ids_.insert(generation.id());
+}
 
-// A record of a later generation shows no removal: version 0.4.0 may have rebuilt an outdated one.
-int64_t Remains::count_unremoved_replicas() const {
-  return std::ranges::count_if(replicas_, [this](const Replica& replica) {
-    const Revision revision = replica.state->record().revision();
-    return revision == 0 || revision >= newest_.revision() ||
-           metadata::get_generation(revision) != metadata::get_generation(newest_.revision()) ||
-           metadata::find_member(newest_.record(), ReplicaId(replica.state->id())) != nullptr;
-  });
+void Remains::add_replica(Replica replica) {
+  replicas_.push_back(replica);
+  if (!replica.state->has_record()) return;
+  add_record(replica.state->record());
+  if (metadata::get_generation(metadata::get_last_revision(replica.state->record())) != 0)
+    generation_ids_.insert(replica.state->generation_id());
+}
+
+bool Remains::precedes_deletion(const proto::VolumeDeletion& deletion) const {
+  return last_revision_ < deletion.revision() &&
+         std::ranges::all_of(
+             generation_ids_,
+             [&](uint64_t id) { return std::ranges::count(deletion.generation_ids(), id) != 0; });
 }
 
 bool Remains::is_record_sufficient() const {

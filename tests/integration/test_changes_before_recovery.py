@@ -203,7 +203,7 @@ def test_store_formatted_between_two_recoveries_proves_nothing(cluster, tmp_path
     guest.volume.run("detach")
     hosts = set(cluster.get_host_names())
     lost_hosts = list_member_hosts(guest.volume, "full")[:2]
-    (host,) = hosts - set(list_member_hosts(guest.volume))
+    host = list_member_hosts(guest.volume, "spare")[-1]
     # This replica prevents an automatic format while the other hosts are down.
     other_volume = Volume(cluster, "other", MIB, host)
     other_volume.attach(host)

@@ -9,19 +9,22 @@ import pytest
 
 from tests.support.cluster import BUILD_DIRECTORY, MIB, READY_MESSAGE
 from tests.support.guest import create_filled_guest
-from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster(nodes=3)
 
 
+def change_listen_port(config):
+    return re.sub(r'(listen_address = "[^:]+):\d+', r"\1:17500", config)
+
+
 @contextmanager
-def run_duplicate_daemon(cluster):
+def run_duplicate_daemon(cluster, extra_config=""):
     """Yields its output, once it is ready or has exited."""
     config_path = Path(cluster.get_processes()["host0"]["config_path"])
-    config = re.sub("(data|sockets)/host0", r"\1/duplicate", config_path.read_text())
+    config = re.sub("(data|sockets)/host0", r"\1/duplicate", extra_config + config_path.read_text())
     config_path = config_path.with_name("duplicate.conf")
-    config_path.write_text(re.sub(r'(listen_address = "[^:]+):\d+', r"\1:17500", config))
+    config_path.write_text(change_listen_port(config))
     log_path = cluster.directory / "duplicate.log"
     with log_path.open("w") as log, subprocess.Popen(
             [BUILD_DIRECTORY / "remora", "node", "--config", config_path],
@@ -42,15 +45,27 @@ def test_duplicate_of_a_running_host_is_refused(cluster):
     guest.volume.wait_until_converged()
 
 
-def test_dead_host_is_replaced_at_another_address(cluster):
+def test_dead_host_is_replaced_at_another_address_after_a_declaration(cluster):
+    create_filled_guest(cluster, MIB).volume.run("detach")
     cluster.kill("host0")
-    with run_duplicate_daemon(cluster) as output:
+    with run_duplicate_daemon(cluster, 'replaced_address = "127.0.0.1:1"\n') as output:
+        declaration = re.search('replaced_address = ".*?"', output)[0]
+    with run_duplicate_daemon(cluster, declaration + "\n") as output:
         assert READY_MESSAGE in output
+
+
+def test_host_moves_to_another_address_with_its_stores(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.kill("host1")
+    config_path = Path(cluster.get_processes()["host1"]["config_path"])
+    config_path.write_text(change_listen_port(config_path.read_text()))
+    cluster.restart("host1")
+    guest.write(0, MIB)
 
 
 def test_duplicate_of_a_paused_host_is_refused(cluster):
     cluster.run("dev pause host0")
     with run_duplicate_daemon(cluster) as output:
         cluster.run("dev resume host0")
-        with expect_bug("G19"):
-            assert READY_MESSAGE not in output
+        assert READY_MESSAGE not in output
+        assert "has none of its stores" in output

@@ -13,9 +13,7 @@ from tests.integration.test_recovery import erase_etcd, wait_until_frozen
 from tests.integration.test_salvage import run_incomplete_salvage
 from tests.integration.test_store_identity import copy_store, read_label
 from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError
-from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import Guest, connect_nbd, create_filled_guest, is_command_complete
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -56,6 +54,12 @@ def recover_metadata(cluster, lost_hosts=(), started_hosts=(), options="", remov
             restart.result()
     wait_until(are_hosts_up, description="the hosts to be up")
     return report
+
+
+def start_recovery(cluster):
+    return subprocess.Popen(
+        [BUILD_DIRECTORY / "remora", "metadata", "recover", "--cluster", cluster.directory],
+        stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
 
 
 def assert_replica_is_kept(cluster, host):
@@ -118,6 +122,7 @@ def test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume(clust
     guest.check_content()
 
 
+@pytest.mark.cluster(nodes=6)
 def test_outdated_detached_record_does_not_outrank_the_current_one(cluster, tmp_path):
     """L5: the backup lacks an epoch and a member."""
     guest = create_filled_guest(cluster, 4 * MIB)
@@ -144,13 +149,22 @@ def test_outdated_detached_record_does_not_outrank_the_current_one(cluster, tmp_
 
 
 @pytest.fixture
-def outdated_guest(cluster):
-    """Two members miss the last write. The recovery then runs without the three that have it."""
+def outdated_guest(cluster, request):
+    """A copy and a spare miss the last write. The recovery then lacks the hosts that have it.
+
+    The optional parameter lists hosts that can get a member only while those are down.
+    """
+    late_hosts = getattr(request, "param", [])
+    for host in late_hosts:
+        cluster.run(f"host drain {host}")
     guest = create_filled_guest(cluster, 4 * MIB)
     guest.volume.wait_until_converged()
     guest.earlier_content = guest.expected.copy()
-    outdated_hosts = [list_member_hosts(guest.volume, role)[-1] for role in ("full", "spare")]
+    outdated_hosts = [host for role in ("full", "spare")
+                      for host in list_member_hosts(guest.volume, role)[-1:]]
     cluster.kill(*outdated_hosts)
+    for host in late_hosts:
+        cluster.run(f"host undrain {host}")
     guest.write(0, MIB)
     guest.absent_hosts = sorted(set(list_member_hosts(guest.volume)) - set(outdated_hosts))
     guest.remaining_host = outdated_hosts[0]
@@ -189,7 +203,9 @@ def test_host_whose_store_does_not_open_is_unsurveyed(cluster, file_name):
     assert recover_metadata(cluster, started_hosts=[host])["unsurveyed_hosts"] == [host]
 
 
-@pytest.mark.cluster(nodes=6)
+@pytest.mark.cluster(nodes=8)
+@pytest.mark.parametrize("outdated_guest", [[f"host{index}" for index in range(3, 8)]],
+                         indirect=True)
 def test_accepted_volume_keeps_one_history_when_the_absent_hosts_return(cluster, outdated_guest):
     guest, volume = outdated_guest, outdated_guest.volume
     report = recover_metadata(cluster, guest.absent_hosts, options="--accept-unproven db")
@@ -241,6 +257,7 @@ def test_fenced_owner_stays_fenced_if_the_hosts_of_the_takeover_are_lost(cluster
     guest.check_content()
 
 
+@pytest.mark.cluster(nodes=4)
 def test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachment(cluster):
     guest = create_filled_guest(cluster, 4 * MIB)
     lost_hosts = guest.volume.get_remote_hosts()
@@ -249,10 +266,12 @@ def test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachmen
     assert recover_metadata(cluster, lost_hosts)["unproven_volumes"] == [
         {"name": "db", "may_lack_later_writes": False, "awaited_hosts": lost_hosts}]
     assert guest.volume.attach("host0", is_forced=True) == guest.uri
+    cluster.restart(*lost_hosts)
     guest.write()
     guest.check_content()
 
 
+@pytest.mark.cluster(nodes=6)
 def test_guest_survives_a_recovery_that_omits_its_volume(cluster):
     """N6."""
     guest = create_filled_guest(cluster, 4 * MIB)
@@ -261,7 +280,7 @@ def test_guest_survives_a_recovery_that_omits_its_volume(cluster):
     report = recover_metadata(cluster, absent_hosts)
     assert (report["volume_count"], report["unsurveyed_hosts"]) == (0, absent_hosts)
     wait_until(lambda: cluster.run("host list")["hosts"],
-               lambda hosts: sum(host["is_up"] for host in hosts) == 5, "all hosts to be up")
+               lambda hosts: sum(host["is_up"] for host in hosts) == 6, "all hosts to be up")
     guest.write()
     assert recover_metadata(cluster)["volume_count"] == 1
     guest.check_content()
@@ -347,15 +366,14 @@ def test_rolled_back_store_is_formatted_after_a_recovery(cluster):
     wait_until(lambda: "is formatted, and" in cluster.read_log("host1")
                or "has not seen it" in (cluster.get_host("host1")["store_failure"] or ""),
                description="the format or its refusal")
-    with expect_bug("G84"):
-        assert "is formatted, and" in cluster.read_log("host1")
+    assert "is formatted, and" in cluster.read_log("host1")
     wait_until(lambda: cluster.run("status")["health"] == "ok", description="the repair")
     guest.connect(guest.volume.attach("host0"))
     guest.check_content()
 
 
 @pytest.mark.parametrize("fault", [pytest.param("kill", marks=pytest.mark.cluster(nodes=6)),
-                                   pytest.param("pause", marks=pytest.mark.cluster(nodes=7))])
+                                   pytest.param("pause", marks=pytest.mark.cluster(nodes=8))])
 def test_rolled_back_store_is_kept_if_a_recovery_without_it_repeats_the_generation(cluster, fault):
     """G84."""
     guest = roll_back_store_and_replace_etcd(cluster)
@@ -374,7 +392,7 @@ def test_rolled_back_store_is_kept_if_a_recovery_without_it_repeats_the_generati
         for index in range(10):  # Raises etcd's revision above the last one that host1 has read.
             cluster.run(f"volume create other{index} --size 1MiB")
         cluster.run("dev resume host1")
-        # host1 does not register again, so only its log shows the state of its store.
+        wait_until_frozen(cluster, "host1")
         with pytest.raises(TimeoutError):
             wait_until(lambda: "is formatted, and" in cluster.read_log("host1"), timeout_s=10)
     else:
@@ -450,7 +468,7 @@ def stop_two_members_and_wipe_another_host(cluster):
     volume.wait_until_converged()
     volume.run("detach")
     lost_hosts = list_member_hosts(volume, "full")[:2]
-    wiped_host = max(set(cluster.get_host_names()) - set(list_member_hosts(volume)))
+    wiped_host = list_member_hosts(volume, "spare")[-1]
     cluster.kill(wiped_host, *lost_hosts)
     cluster.run(f"dev wipe {wiped_host}")
     return lost_hosts, wiped_host
@@ -471,14 +489,26 @@ def test_replaced_store_proves_nothing_without_a_backup(cluster):
 def test_recovery_outlasts_its_terminal(cluster, signal_name):
     """N7."""
     guest = create_filled_guest(cluster, MIB)
-    with subprocess.Popen(
-            [BUILD_DIRECTORY / "remora", "metadata", "recover", "--cluster", cluster.directory],
-            stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as process:
+    with start_recovery(cluster) as process:
         assert any(b"sealing" in line for line in process.stderr)
         process.send_signal(signal.Signals[signal_name])
         process.stderr.close()
         assert process.wait(TIMEOUT_S) == 0
     guest.write()
+
+
+@pytest.mark.cluster(nodes=3)
+def test_placement_service_repeats_a_killed_recovery(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    replace_etcd(cluster)
+    with start_recovery(cluster) as process:
+        assert any(b"sealing" in line for line in process.stderr)
+        process.kill()
+    wait_until(lambda: "the repeated recovery has finished" in cluster.read_log("placement"),
+               timeout_s=2 * TIMEOUT_S, description="the repetition")
+    guest.write()
+    guest.check_content()
+    assert [volume["name"] for volume in cluster.run("volume list")["volumes"]] == ["db"]
 
 
 @pytest.mark.cluster(nodes=4)
@@ -501,11 +531,12 @@ def test_host_returns_with_the_only_copy_of_the_cluster_id(cluster, tmp_path):
     guest.check_content()
 
 
+@pytest.mark.cluster(nodes=6)
 def test_unlisted_store_returns_with_the_only_copy_of_the_cluster_id(cluster):
     """G42: no volume lists the store, and the other hosts have the labels of release 0.4.0."""
     volume = create_filled_guest(cluster, MIB).volume
     volume.run("detach")
-    host = volume.get_hosts_without_copy()[0]
+    (host,) = set(cluster.get_host_names()) - set(list_member_hosts(volume))
     other_hosts = set(cluster.get_host_names()) - {host}
 
     def wait_for_cluster_id(name):
@@ -520,40 +551,11 @@ def test_unlisted_store_returns_with_the_only_copy_of_the_cluster_id(cluster):
     recover_metadata(cluster, [host], started_hosts=other_hosts)
     wait_for_cluster_id("host0")
 
-    with expect_bug("G42", CommandError):
-        try:
-            cluster.restart(host)
-        except CommandError:
-            assert "belongs to cluster" in cluster.read_log(host)
-            raise
+    cluster.restart(host)
+    wait_until(lambda: cluster.get_host(host)["is_up"], description="the host's report")
+    assert not cluster.get_host(host)["store_failure"]
 
 
-@pytest.mark.cluster(nodes=6)
-def test_host_that_nobody_names_is_counted(cluster, tmp_path):
-    """L7: the backup lacks that host, and every daemon has restarted."""
-    guest = create_filled_guest(cluster, MIB)
-    guest.volume.run("detach")
-    hosts = set(cluster.get_host_names())
-    lost_hosts = list_member_hosts(guest.volume, "full")[:2]
-    unnamed_host = max(hosts - set(list_member_hosts(guest.volume)))
-    cluster.kill("placement", *hosts)
-    run_dev_etcdctl(cluster, "administrator",
-                    f"del /remora/v1/hosts/{unnamed_host}").check_returncode()
-    cluster.run(f"metadata backup {tmp_path}/backup")
-    replace_etcd(cluster)
-    cluster.restart("placement")
-    started_hosts = hosts - {unnamed_host, *lost_hosts}
-    with ThreadPoolExecutor() as executor:
-        restarts = executor.map(cluster.restart, started_hosts)
-        for host in started_hosts:
-            wait_until_frozen(cluster, host)
-        report = cluster.run(
-            f"metadata recover --backup {tmp_path}/backup --lost {','.join(lost_hosts)}")
-        list(restarts)
-    assert [volume["may_lack_later_writes"] for volume in report["unproven_volumes"]] == [True]
-
-
-@pytest.mark.cluster(nodes=6)
 def test_recovery_with_an_intact_etcd_accepts_a_volume_with_three_online_copies(cluster):
     """G43."""
     guest = create_filled_guest(cluster, MIB)

@@ -10,7 +10,6 @@ from tests.integration.test_partial_recovery import (create_guest_of_omitted_vol
                                                      recover_metadata, replace_etcd)
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import BLOCK_BYTES, Guest, is_command_complete
-from tests.support.known_bugs import expect_bug
 from tests.support.vhost_user import VhostUserClient
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -116,12 +115,10 @@ def create_suspended_guest(cluster):
 
 
 @pytest.mark.cluster(nodes=7)
-def test_reload_passes_on_the_omission_by_a_repeated_recovery(cluster):
+def test_reload_keeps_the_guest_after_a_repeated_recovery_and_another_deletion(cluster):
     guest = create_suspended_guest(cluster)
     cookie = guest.start_write(0, BLOCK_BYTES)
-    omission_count = cluster.read_log("host0").count(OMISSION_MESSAGE)
     recover_metadata(cluster, MEMBER_HOSTS)
-    wait_until(lambda: cluster.read_log("host0").count(OMISSION_MESSAGE) > omission_count)
     Volume(cluster, "other", MIB).run("delete")
     cluster.reload("host0")
     recover_metadata(cluster)
@@ -158,5 +155,4 @@ def test_request_waits_if_a_deletion_precedes_the_detection_of_the_omission(clus
     cookie = guest.start_write(0, BLOCK_BYTES)
     delete_other_volume_before_the_omission_is_recorded(cluster)
     recover_metadata(cluster)
-    with expect_bug("G79", nbd.Error):
-        wait_until(lambda: is_command_complete(guest.handle, cookie), description="the write")
+    wait_until(lambda: is_command_complete(guest.handle, cookie), description="the write")

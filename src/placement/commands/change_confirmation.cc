@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "metadata/generation.h"
@@ -41,7 +42,7 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
  private:
   bool is_deletion() const { return kind_ != ChangeKind::kSettings; }
 
-  void call_member(const proto::Member& member, Duration retry_delay) {
+  void request_confirmation(const proto::Member& member, StatusCallback done) {
     proto::InspectReplicaRequest request;
     *request.mutable_replica() =
         metadata::make_replica_address(VolumeId(volume_.record.id()), member);
@@ -49,13 +50,54 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     request.set_required_revision(volume_.revision + (is_deletion() ? 1 : 0));
     context_.monitor.call_host(
         member.host(), rpc::kInspectReplica, request, kCallTimeout,
-        [self = shared_from_this(), &member, retry_delay](const auto& response) {
-          self->handle_reply(member, response.status(), retry_delay);
+        [done = std::move(done)](const auto& response) mutable { done(response.status()); });
+  }
+
+  void call_member(const proto::Member& member, Duration retry_delay) {
+    called_hosts_.insert(member.host());
+    request_confirmation(
+        member, [self = shared_from_this(), &member, retry_delay](const absl::Status& status) {
+          self->handle_reply(member, status, retry_delay);
         });
   }
 
+  // Returns the address of the volume's marker in a store of a host that has not been called.
+  std::optional<proto::Member> choose_substitute() const {
+    for (const auto& [name, host] : context_.hosts.get_hosts()) {
+      const auto store = std::ranges::find_if(host.stores, &StoreView::is_in_service);
+      if (!host.is_up || store == host.stores.end() || called_hosts_.contains(name)) continue;
+      proto::Member substitute;
+      substitute.set_host(name);
+      substitute.set_store_id(store->id.value());
+      substitute.set_replica_id(volume_.record.id());
+      return substitute;
+    }
+    return std::nullopt;
+  }
+
+  // Any store can hold a volume marker, so other hosts replace the members that do not answer.
+  void call_substitute() {
+    const bool is_needed = is_deletion() && std::ssize(confirmed_hosts_) < kCopyCount &&
+                           failed_substitute_count_ < kCopyCount;
+    const std::optional<proto::Member> substitute = is_needed ? choose_substitute() : std::nullopt;
+    if (!substitute) {
+      if (has_quorum()) return check_metadata();
+      return std::exchange(done_, {})(make_error(unconfirmed_members_.begin()->second));
+    }
+    called_hosts_.insert(substitute->host());
+    request_confirmation(*substitute, [self = shared_from_this(),
+                                       host = substitute->host()](const absl::Status& status) {
+      if (status.ok()) {
+        self->confirmed_hosts_.insert(host);
+      } else {
+        ++self->failed_substitute_count_;
+      }
+      self->call_substitute();
+    });
+  }
+
   void handle_reply(const proto::Member& member, const absl::Status& status, Duration retry_delay) {
-    if (!done_) return;
+    if (!done_ || !is_calling_members_) return;
     if (status.ok()) {
       unconfirmed_members_.erase(&member);
       confirmed_hosts_.insert(member.host());
@@ -68,9 +110,9 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
         std::ranges::any_of(
             unconfirmed_members_,
             [](const auto& entry) { return has_reason(entry.second, rpc::kConfirmationPending); });
-    if (has_quorum() && (has_expired || !expects_confirmation)) return check_metadata();
-    if (has_expired) {
-      return std::exchange(done_, {})(make_error(unconfirmed_members_.begin()->second));
+    if (has_expired || (has_quorum() && !expects_confirmation)) {
+      is_calling_members_ = false;
+      return call_substitute();
     }
     if (status.ok()) return;
     if (!is_deletion()) fail_if_deleted();
@@ -92,7 +134,7 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     });
   }
 
-  // A recovery rebuilds a volume of which it finds three replicas.
+  // A recovery that proves the record has then surveyed a member with the deletion.
   bool has_quorum() const {
     return kind_ == ChangeKind::kForcedDeletion ||
            (std::ssize(confirmed_hosts_) >= kMinHostCount &&
@@ -135,6 +177,9 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
   const ChangeKind kind_;
   const Instant deadline_;
   StatusCallback done_;
+  bool is_calling_members_ = true;
+  int failed_substitute_count_ = 0;
+  std::set<std::string> called_hosts_;
   std::set<std::string> confirmed_hosts_;
   // The last failure of each.
   std::map<const proto::Member*, absl::Status> unconfirmed_members_;

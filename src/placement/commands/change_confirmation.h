@@ -13,7 +13,8 @@ enum class ChangeKind : uint8_t {
 };
 
 // `volume` has the new settings, or is the last record before the deletion. Fails with kUnknown if
-// too few hosts confirm the change, which stays in effect.
+// too few hosts confirm the change, which stays in effect. A deletion is also stored on hosts
+// without a member, until three hosts have it.
 void confirm_change(Context context, const Lifetime& lifetime, VersionedVolume volume,
                     ChangeKind kind, StatusCallback done);
 

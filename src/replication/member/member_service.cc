@@ -318,6 +318,11 @@ bool MemberService::reuse_removed_replica(ReplicaId new_id, const metadata::Vers
 
 void MemberService::handle_tombstone(ReplicaId id, const proto::Tombstone& tombstone,
                                      Revision revision, StatusCallback done) {
+  if (tombstone.deletion_revision() != 0 && members_.contains(id) &&
+      context_.store.get_health().ok()) {
+    write_volume_marker(context_.store, VolumeId(tombstone.volume_id()),
+                        tombstone.deletion_revision());
+  }
   if (!tombstone.has_last_record() || !members_.contains(id))
     return delete_member(id, revision, std::move(done));
   orphans_.add_removed_replica(*context_.store.find_replica(id), tombstone, revision,

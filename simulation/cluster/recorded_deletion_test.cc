@@ -1,0 +1,122 @@
+// Recoveries of the metadata on disjoint sets of hosts, and deletions that members have missed.
+#include "metadata/generation_guard.h"
+#include "metadata/keys.h"
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class RecordedDeletionTest : public IdleClusterFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
+    ASSERT_TRUE(run_command(Command::kDetach, *owner));
+    ASSERT_TRUE(simulation->run_for(5s));
+    full_hosts = {owner, first_peer, second_peer};
+    for (const auto& host : cluster->hosts) {
+      all_hosts.insert(host.get());
+      if (get_role(*host) == proto::ROLE_UNSPECIFIED) unlisted_hosts.insert(host.get());
+    }
+  }
+
+  void run_only_hosts(const std::set<Host*>& hosts) {
+    for (const auto& host : cluster->hosts) {
+      hosts.contains(host.get()) ? host->start_daemon() : host->get_process().crash();
+    }
+  }
+  // Empties etcd while nothing runs, and recovers with `hosts`.
+  void recover_with_hosts(const std::set<Host*>& hosts) {
+    run_only_hosts({});
+    stop_placement();
+    restore_backup({});
+    run_only_hosts(hosts);
+    run_recovery(hosts);
+  }
+  void run_recovery(const std::set<Host*>& hosts) {
+    std::set<std::string> absent_hosts;
+    for (Host* host : all_hosts) {
+      if (!hosts.contains(host)) absent_hosts.insert(host->get_name());
+    }
+    simulation->get_metadata_loss().accept_volume(volume->record.name());
+    ASSERT_TRUE(simulation->get_metadata_loss().run_partial_recovery(absent_hosts));
+    ASSERT_TRUE(simulation->run_for(2s));
+  }
+  KeyValue read_volume_key() const {
+    return cluster->environment.etcd.read(metadata::get_volume_key(VolumeId(volume->record.id())));
+  }
+  void force_deletion() {
+    Operator& administrator = simulation->get_operator();
+    administrator.force_deletion(*volume);
+    ASSERT_TRUE(cluster->run_until([&] { return administrator.get_pending_count() == 0; }, 60s));
+    ASSERT_EQ(read_volume_key().revision, 0);
+  }
+  void check_volume_stays_deleted() {
+    if (read_volume_key().revision != 0)
+      cluster->environment.report_violation("recorded deletion undone");
+  }
+
+  // No simulated event depends on their order.
+  std::set<Host*> all_hosts;
+  std::set<Host*> full_hosts;
+  std::set<Host*> unlisted_hosts;
+};
+
+TEST_P(RecordedDeletionTest, OtherHostsRecordADeletionThatNoMemberAnswers) {
+  run_only_hosts(unlisted_hosts);
+  ASSERT_NO_FATAL_FAILURE(force_deletion());
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts(all_hosts));
+  check_volume_stays_deleted();
+}
+
+TEST_P(RecordedDeletionTest, ReturningMemberRecordsTheDeletion) {
+  run_only_hosts({});
+  ASSERT_NO_FATAL_FAILURE(force_deletion());
+  run_only_hosts({first_peer});
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts(all_hosts));
+  check_volume_stays_deleted();
+}
+
+TEST_P(RecordedDeletionTest, DeletionDoesNotApplyToALaterGenerationWithALowerNumber) {
+  StorageSnapshot first_snapshot = first_peer->get_device().take_snapshot();
+  StorageSnapshot second_snapshot = second_peer->get_device().take_snapshot();
+  std::set<Host*> first_hosts = all_hosts;
+  first_hosts.erase(owner);
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts(first_hosts));
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts(first_hosts));
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_NO_FATAL_FAILURE(force_deletion());
+
+  // The other members return with their state from before both recoveries.
+  run_only_hosts({});
+  restart_from_snapshot(*first_peer, std::move(first_snapshot));
+  restart_from_snapshot(*second_peer, std::move(second_snapshot));
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts(full_hosts));
+  ASSERT_EQ(metadata::get_generation(Epoch(cluster->monitor.read_record(*volume).epoch())), 1);
+  ASSERT_NO_FATAL_FAILURE(run_recovery(full_hosts));  // Flushes the restored record.
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts(all_hosts));
+  if (read_volume_key().revision == 0)
+    cluster->environment.report_violation("restored volume deleted");
+}
+
+TEST_P(RecordedDeletionTest, RolledBackStoreIsKeptInAGenerationWithTheNumberOfItsSeal) {
+  StorageSnapshot snapshot = first_peer->get_device().take_snapshot();
+  restart_from_snapshot(*first_peer, first_peer->get_device().take_snapshot());
+  ASSERT_TRUE(simulation->run_for(2s));
+  stop_placement();
+  run_only_hosts({});
+  restart_from_snapshot(*first_peer, std::move(snapshot));
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts({first_peer}));
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts(unlisted_hosts));
+  first_peer->start_daemon();
+  ASSERT_TRUE(simulation->run_for(20s));
+  if (!first_peer->find_store_failure("has not seen it"))
+    cluster->environment.report_violation("store erased that the recovery has not seen");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecordedDeletionTest, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace remora::sim
