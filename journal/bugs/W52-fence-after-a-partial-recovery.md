@@ -13,9 +13,15 @@
   reports as its own and that etcd does not list now blocks the grant. The cluster's health does not show such a volume.
   A deleted volume's guest that waits after a partial recovery ([G45](G45-guest-of-a-deleted-volume.md)) blocks the grant too. That was kept, because the
   alternative is to call a host safe to reboot under a running guest.
-- **Limit:** a host of 0.4.0 lists none. Nor does one that has restarted without its connections since the loss: its guest cannot write, but a
-  recovery with the absent hosts restores its attachment.
-- **Tests:** `test_fence_fails_for_a_host_that_may_serve_omitted_volumes`,
-  `test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume`.
-- **Expected failure:** `test_fence_fails_for_a_previous_host_that_owns_an_omitted_volume`. Under 0.4.0 the guest's writes fail
-  with EPERM while the volume is omitted, and succeed again after a recovery with all hosts, despite the fence.
+- **Fourth fix:** a daemon that has restarted without its connections lists no volume, so its fence succeeded, and a recovery with the
+  absent hosts then restored its attachment. An empty list is no proof. The recovery now sets `Generation.may_lack_volumes`, and
+  the fence of every host fails until a recovery lacks fewer than three hosts that are not removed. It still detaches the known volumes.
+  The first attempt had no exit: without a backup, etcd did not know the absent hosts, so `host remove` refused them. The recovery
+  now writes a record for each.
+- **Rejected:** a durable list of attachments on each host puts a sync into the migration's pause. A record of the fence, for a later
+  recovery to apply, would be lost with etcd's data. Exempting a daemon that has loaded its attachments keeps more fences
+  successful, but one with new disks may have loaded them from the empty etcd.
+- **Limit:** a recovery under 0.4.1 has not set that field; repeat it after the upgrade. The case of a host of 0.4.0 ended with
+  [wire format 3](../wire-format-3.md).
+- **Tests:** `test_fence_after_recovery.py`, `test_fence_fails_for_a_host_that_may_serve_omitted_volumes`,
+  `test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume`. The second one had required the unproven success.

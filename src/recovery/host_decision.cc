@@ -106,6 +106,11 @@ HostDecision decide_host(const RecoveryFacts& facts, const DecidedVolumes& volum
       facts.scope.may_lack_volumes() &&
       (facts.has_loss || facts.etcd.contains(metadata::get_omitted_volumes_key(host)) ||
        !facts.etcd.contains(metadata::get_host_key(host)));
+  // The mark stays until the host returns or is removed, and `host remove` needs a record.
+  if (decision.may_serve_omitted_volumes && !decision.record &&
+      !facts.etcd.contains(metadata::get_host_key(host))) {
+    decision.record.emplace().set_name(host);
+  }
   for (const Snapshot* snapshot : {&facts.etcd, &facts.backup}) {
     const auto record = find_host_record(*snapshot, host);
     if (!record.ok()) continue;

@@ -411,7 +411,9 @@ def test_fence_fails_for_a_host_that_may_serve_omitted_volumes(cluster, outdated
     outdated_guest.volume.run("delete", "--force")
     with pytest.raises(CommandError, match="volumes that etcd does not list"):
         cluster.run(f"host fence {host}")
-    cluster.run(f"host fence {outdated_guest.remaining_host} --force")
+    # That daemon has restarted since the loss, so nothing shows which attachments it had.
+    with pytest.raises(CommandError, match="volumes that etcd does not list"):
+        cluster.run(f"host fence {outdated_guest.remaining_host} --force")
 
 
 def create_guest_of_omitted_volume(cluster, owner_host):

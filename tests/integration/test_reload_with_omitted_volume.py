@@ -102,7 +102,9 @@ def test_connection_of_a_deleted_volume_is_not_suspended(cluster, reloads_before
         cluster.reload("host0")
     assert_request_fails_with_eperm(guest.handle, guest.start_write(0, BLOCK_BYTES))
     cluster.run("host maintenance host0")
-    cluster.run("host fence host0 --force")
+    # A host with a suspended guest would be marked, and the error would say "this host".
+    with pytest.raises(CommandError, match="any host may serve"):
+        cluster.run("host fence host0 --force")
 
 
 def create_suspended_guest(cluster):

@@ -1,8 +1,10 @@
 #include "placement/commands/volume_commands.h"
 
 #include "base/status_macros.h"
+#include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
+#include "metadata/read_transaction.h"
 #include "metadata/serials.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
@@ -290,22 +292,28 @@ void VolumeCommands::find_salvage_sources(const proto::NamedVolumeRequest& reque
   placement::find_salvage_sources(context_, request.name(), std::move(done));
 }
 
+// A daemon that has restarted knows only the attachments that etcd lists. So any host may have a
+// guest of an omitted volume, which would write again once a recovery restores its record.
 void VolumeCommands::check_fence(const proto::NamedHostRequest& request, EmptyCallback done) {
-  auto check_volumes = [this](const KeyValue& marker, EmptyCallback done) {
-    if (marker.revision != 0) {
-      return done(absl::FailedPreconditionError(
-          "the last `remora metadata recover` lacked three or more hosts, so it may "
-          "serve volumes that etcd does not list; repeat the recovery with them"));
-    }
+  auto check_volumes = [this](const TransactionResult& result, EmptyCallback done) {
     for (const auto& [name, id] : context_.catalog.get_volumes_by_name()) {
       const absl::Status status =
           metadata::check_record_is_proven(context_.catalog.find_volume(id)->record);
       if (!status.ok()) return done(status);
     }
+    const bool is_marked = result.current.at(0).revision != 0;
+    if (is_marked || metadata::decode_generation(result.current.at(1)).record.may_lack_volumes()) {
+      return done(absl::FailedPreconditionError(fmt::format(
+          "the last `remora metadata recover` lacked hosts, so {} host may serve volumes that "
+          "etcd does not list; start or remove those hosts, and repeat the recovery",
+          is_marked ? "this" : "any")));
+    }
     done(proto::Empty());
   };
-  context_.store.read(metadata::get_omitted_volumes_key(request.host()),
-                      lifetime_.guard(on_success(std::move(done), check_volumes)));
+  context_.store.execute(
+      metadata::make_read_transaction(
+          {metadata::get_omitted_volumes_key(request.host()), metadata::kGenerationKey}),
+      lifetime_.guard(on_success(std::move(done), check_volumes)));
 }
 
 void VolumeCommands::finish_salvage(const proto::VolumeRecord& record, EmptyCallback done) {
