@@ -23,25 +23,31 @@ needs_libvirt = test_libvirt.pytestmark
 
 @pytest.fixture
 def package_root(monkeypatch):
-    """Its usr/bin has the programs of `site`, which are at first those of the previous release."""
+    """Its usr/lib has the programs of `site`, which are at first those of the previous release."""
     with tempfile.TemporaryDirectory(prefix="remora-test-") as directory:
         root = Path(directory)
         root.chmod(0o755)
-        (root / "usr/bin").mkdir(parents=True)
+        for name in ("usr/bin", "usr/lib"):
+            (root / name).mkdir(parents=True)
         for name in ("etc", "run"):
             (root / name).symlink_to(f"/{name}")  # Private in the namespace of each libvirt host.
-        program = install_program(get_previous_program(), root / "usr/bin")
+        program = install_program(get_previous_program(), root / "usr/lib")
         monkeypatch.setattr(Deployment, "program", program)
         monkeypatch.setattr("tests.qemu.libvirt.BUILD_DIRECTORY", program.parent)
         yield root
 
 
 def run_activation_script(site, host, package_root):
-    """Runs remora-activate in the namespaces of `host`, with the virsh of its libvirtd."""
-    virsh = package_root / "virsh"
-    virsh.write_text('#!/bin/sh\n[ "$1" != --connect ] || shift\n'
-                     f'exec {site.deployment.directory / host.name}/libvirt/bin/virsh "$@"\n')
-    virsh.chmod(0o755)
+    """Runs remora-activate in the namespaces of `host`, with its virsh and its pid directory."""
+    directory = site.deployment.directory / host.name / "libvirt"
+    scripts = {
+        "virsh": f'[ "$1" != --connect ] || shift\nexec {directory}/bin/virsh "$@"',
+        "usr/bin/remora": (
+            f'[ "$1" != libvirt-hook ] || set -- "$@" --pid-directory {directory}/state\n'
+            f'exec {package_root}/usr/lib/remora "$@"')}
+    for path, script in scripts.items():
+        (package_root / path).write_text(f"#!/bin/sh\n{script}\n")
+        (package_root / path).chmod(0o755)
     namespaces = host.root_directory.with_name("ns")
     result = subprocess.run(
         ["nsenter", f"--pid={namespaces}/pid_for_children", f"--mount={namespaces}/mnt", "sh",
@@ -51,7 +57,7 @@ def run_activation_script(site, host, package_root):
 
 
 def upgrade_site(site, package_root):
-    install_program(BUILD_DIRECTORY / "remora", package_root / "usr/bin")
+    install_program(BUILD_DIRECTORY / "remora", package_root / "usr/lib")
     site.deployment.restart("placement0")
     for name in ("host0", "host1", "host2"):
         site.deployment.reload_host(name)
