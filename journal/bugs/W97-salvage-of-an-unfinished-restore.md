@@ -15,3 +15,5 @@
 - Two hosts and etcd were lost seconds after a repair, while the replicas' record still listed the members lost earlier. The salvage
   read every byte correctly. But `status` advised `--accept-unproven`, which has no effect with members on three hosts missing.
   The advice now says so. Test: `test_status_names_the_limit_of_accept_unproven`.
+
+The salvage after a repair is [fixed in 0.5.0](../loss-after-repair.md).

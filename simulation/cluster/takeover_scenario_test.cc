@@ -51,6 +51,20 @@ TEST_P(TakeoverScenarioTest, TwoHostsAreDestroyedWhileADeadMemberIsListed) {
     cluster->environment.report_violation("takeover waits for a dead member");
 }
 
+TEST_P(TakeoverScenarioTest, ThreeCopiesAreReportedOnlyOnceTheMembersHaveStoredAnExclusion) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  spare->get_process().crash();
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return std::ranges::any_of(volume->record.members(), &proto::Member::is_excluded); },
+      10s));
+  owner->get_key_values().set_reachable(false);  // It misses the swap's reply.
+  ASSERT_TRUE(simulation->run_for(1s));
+  EXPECT_FALSE(run_command(Command::kShow, *owner));
+  owner->get_key_values().set_reachable(true);
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_TRUE(run_command(Command::kShow, *owner));
+}
+
 TEST_P(TakeoverScenarioTest, RecordShowsTheCommitsThatCountedAnExcludedMember) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
   // The spare learns of neither the write nor its commit.

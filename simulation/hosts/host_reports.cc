@@ -38,6 +38,9 @@ absl::StatusOr<proto::InspectReplicaResponse> inspect_replica(const DataModel& d
   if (record == nullptr) return absl::NotFoundError(fmt::format("no replica {:016x}", id));
   proto::InspectReplicaResponse response;
   response.set_filled_bytes(replica->filled_bytes);
+  for (const proto::Member& member : record->members()) {
+    if (member.is_excluded()) response.add_excluded_replica_ids(member.replica_id());
+  }
   ChunkBitmap data_chunks;
   data_chunks.add(ChunkIndex(0), ChunkIndex(get_chunk_count(replica->stored_bytes)));
   response.set_data_chunks(data_chunks.encode());

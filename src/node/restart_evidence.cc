@@ -8,7 +8,7 @@ uint64_t RestartEvidence::take_intact_since(const StoreWatermark& opened, uint64
   const auto entry =
       std::ranges::find(recorded_, opened.store_id.value(), &proto::StoreWatermark::store_id);
   if (entry == recorded_.end()) return boot_count;
-  const proto::StoreWatermark recorded = *entry;
+  const proto::StoreWatermark recorded = std::move(*entry);
   recorded_.erase(entry);
   // A watermark says nothing about a later boot, which a restored etcd has forgotten.
   const auto is_reached = [&](const StoreWatermark& watermark) {

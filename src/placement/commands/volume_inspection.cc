@@ -213,12 +213,23 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     return lacks_copies || lacks_owner;
   }
 
+  // True if the exclusion would survive the loss of etcd and two hosts.
+  bool is_exclusion_stored(const proto::Member& excluded) const {
+    const auto has_exclusion = [&](const MemberView& member) {
+      const auto entry = inspections_.find(member.id);
+      return entry != inspections_.end() &&
+             std::ranges::count(entry->second.excluded_replica_ids(), excluded.replica_id()) != 0;
+    };
+    return excluded.is_excluded() &&
+           context_.make_layout(record_).count_hosts(has_exclusion) >= kCopyCount;
+  }
+
   // Three copies promise that any two hosts may be destroyed. A takeover could then not finish if
   // it also needed a member that is already away. A detached volume cannot exclude one, and waits
   // for it.
   bool lists_needed_offline_member() const {
     return context_.make_layout(record_).count_members([this](const MemberView& member) {
-      return !member.entry->is_excluded() && !inspections_.contains(member.id) &&
+      return !is_exclusion_stored(*member.entry) && !inspections_.contains(member.id) &&
              (record_.has_attachment() ? !member.is_reachable : member.is_dead);
     }) != 0;
   }
@@ -227,7 +238,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   bool lists_needed_silent_member() const {
     return record_.has_attachment() &&
            std::ranges::any_of(record_.members(), [this](const proto::Member& member) {
-             return !member.is_excluded() && is_silent(member);
+             return !is_exclusion_stored(member) && is_silent(member);
            });
   }
 

@@ -299,6 +299,10 @@ void Member::handle_inspect(rpc::Responder responder) {
   response.set_live_bytes(replica_.estimate_live_bytes());
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
+  const proto::VersionedRecord stored = load_record(replica_);
+  for (const proto::Member& member : stored.record().members()) {
+    if (member.is_excluded()) response.add_excluded_replica_ids(member.replica_id());
+  }
   *response.mutable_store_load() = describe_store_load(context_);
   reply_when_durable(std::move(response), std::move(responder));
 }
