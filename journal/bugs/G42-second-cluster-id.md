@@ -11,3 +11,5 @@
 - **Remains:** a store that nothing listed is accepted only once a listed one has added the id. Without opening it,
   nothing tells it from another cluster's store. `test_unlisted_store_returns_with_the_only_copy_of_the_cluster_id` is an expected failure.
 - **Test:** `test_host_returns_with_the_only_copy_of_the_cluster_id`.
+
+The remainder is fixed in 0.5.0: a recovery that finds no cluster id marks each unsurveyed host, whose stores may add theirs at its next start.

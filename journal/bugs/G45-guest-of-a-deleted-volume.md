@@ -7,3 +7,5 @@
 - **Remains:** after any other recovery, such requests wait until a recovery with all hosts. Such a recovery cannot tell the
   deleted volume from one that only its missing stores know, whose guest must wait. `MissedDeletionTest` is the expected failure.
 - **Test:** `GuestThatMissedTheDeletionOfItsVolumeFailsAfterTheRecovery`.
+
+The remainder is fixed in 0.5.0 by [recorded deletions and generations](../recorded-deletions-and-generations.md).

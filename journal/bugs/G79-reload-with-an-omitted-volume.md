@@ -1,4 +1,4 @@
-# G79 (partly open): a reload closed the connection of an omitted volume's guest
+# G79: a reload closed the connection of an omitted volume's guest
 
 - **Found by** an independent model tester of the fixes.
 - **Symptom:** a recovery omitted an attached volume, and the owner's daemon was reloaded before the recovery was repeated. The NBD connection was closed.
@@ -25,3 +25,5 @@
 - **Limits,** from reading: a crash can lose the noted omission, with the same result. The connections from a stopping daemon of 0.4.0 name no volume,
   and are still closed. A suspended active attachment is listed even after its client has exited, as an owner without a client is.
 - **Tests:** `test_reload_with_omitted_volume.py`.
+
+The remainder is fixed in 0.5.0 by [recorded deletions and generations](../recorded-deletions-and-generations.md).

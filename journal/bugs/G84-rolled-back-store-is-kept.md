@@ -1,4 +1,4 @@
-# G84: a rolled-back store is never formatted after a loss of etcd (open)
+# G84: a rolled-back store is never formatted after a loss of etcd
 
 - **Found by** an independent model tester of the operator's tools. A regression of L49, which 0.4.0 does not have.
 - **Symptom:** a host detects a rollback and restarts after etcd has lost its data. After any number of recoveries, the store is
@@ -12,3 +12,5 @@
   its id, so it cannot show which recovery sealed the store. A fix needs that id in the seal.
 - **Tests:** `test_rolled_back_store_is_formatted_after_a_recovery` is an expected failure. For the failed attempts,
   `test_rolled_back_store_is_kept_if_a_recovery_without_it_repeats_the_generation`, with `kill` and `pause`.
+
+Fixed in 0.5.0 by [recorded deletions and generations](../recorded-deletions-and-generations.md).

@@ -12,3 +12,5 @@
 - **Limit:** a replacement under 0.4.0 has left no such trace.
 - **Tests:** `HostWithAReplacedStoreProvesNothing`, `test_replaced_store_proves_nothing_without_a_backup`,
   `test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup`, `test_store_replaced_between_two_recoveries_proves_nothing`.
+
+In 0.5.0 [the proof by members](../proof-by-members.md) replaces these rules.

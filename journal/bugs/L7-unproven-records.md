@@ -39,3 +39,5 @@ unproven. With fewer named hosts, only "all members seen" is a proof. Tests: `te
 (`HostThatNobodyNamesMayHoldANewerRecord`). No fix is possible. Take hosts A, B and C. C stops, D joins, and A, B and D
 acknowledge a write, as the replacement of a failed host requires. etcd is lost, and only C returns. C's disk, the backup
 and `--lost A,B` are the same as if D had never joined, and that recovery must succeed. Only the operator knows of D.
+
+The remainder is fixed in 0.5.0 by [the proof by members](../proof-by-members.md), which needs no count of hosts.

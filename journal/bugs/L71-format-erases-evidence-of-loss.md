@@ -9,3 +9,5 @@
 - **Cost:** while any host is unsurveyed, a host with a formatted store counts as unseen for older records, like one with a replaced disk.
 - **Limit:** a format proceeds if that write fails, because it may free the space. The evidence is then durable only with the next write of the label.
 - **Test:** `test_store_formatted_between_two_recoveries_proves_nothing`.
+
+In 0.5.0 [the proof by members](../proof-by-members.md) replaces `replacement_revision`.

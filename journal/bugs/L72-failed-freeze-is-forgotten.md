@@ -5,3 +5,5 @@
 - **Cause:** its write of the freeze failed. It relied on the next request to notice the loss again, but other writers had advanced the revision.
 - **Fix:** it repeats the write until etcd answers. The write is conditional on the generation key, so it cannot undo a recovery.
 - **Limit:** the host can use the outdated metadata until the repetition succeeds, like the hosts of L19.
+
+In 0.5.0 the witnesses refuse an outdated record in that interval: see [the proof by members](../proof-by-members.md).

@@ -11,3 +11,5 @@
   `test_recovery_outlasts_its_terminal`.
 - **Remains:** a command that gets SIGKILL, loses a needed host, or loses etcd for longer must be repeated: a seal cannot be
   undone, and no daemon has the operator's declarations or backup. `GuestResumesAfterARecoveryIsKilledPastItsSeal` is an expected failure.
+
+In 0.5.0 the placement service [resumes the recovery](../resuming-a-recovery.md).

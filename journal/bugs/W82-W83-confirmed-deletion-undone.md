@@ -28,3 +28,5 @@
   unsurveyed store, replaced ones included. That rule stays, because a recovery can repeat a generation's number, which defeats the comparison of revisions.
 - **Tests:** `test_recovery_keeps_a_deletion_that_a_new_member_has_confirmed`, `DeletedVolumeRebuildTest`,
   `RestartDeletesTheReplicaOfAnUnfinishedVolumeMarker`. `VolumeReturnsIfTwoMembersOfItsRecordHaveLostTheirStores` is an expected failure.
+
+Fixed in 0.5.0 by [recorded deletions and generations](../recorded-deletions-and-generations.md), which replace the count of copies.

@@ -13,3 +13,5 @@
 - **Cost:** at most 16,384 small keys in etcd and its backups. After a loss of etcd, writing them adds at most 128 transactions to the recovery.
 - **Limits:** each later deletion overwrites the key with a probability of 1/16,384. A placement service of 0.4.0 writes none.
 - **Tests:** `test_backup_of_an_earlier_generation_restores_no_deleted_volume`, `DeletedVolumeRebuildTest`.
+
+In 0.5.0 a key counts like a marker: see [recorded deletions and generations](../recorded-deletions-and-generations.md).
