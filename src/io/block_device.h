@@ -143,8 +143,6 @@ class Exporter {
   virtual std::map<AttachmentId, SuspendedAttachment> list_suspended_attachments() const {
     return {};
   }
-  // Replaces SuspendedAttachment::state, if the attachment is suspended.
-  virtual void set_suspended_state(AttachmentId /*id*/, const std::string& /*state*/) {}
   virtual void close_suspended_connections(VolumeId /*volume_id*/) {}
 };
 

@@ -87,11 +87,6 @@ std::map<AttachmentId, SuspendedAttachment> SocketExporter::list_suspended_attac
   return attachments;
 }
 
-void SocketExporter::set_suspended_state(AttachmentId id, const std::string& state) {
-  const std::scoped_lock lock(mutex_);
-  if (suspended_.contains(id)) suspended_.at(id).attachment.state = state;
-}
-
 void SocketExporter::close_suspended_connections(VolumeId volume_id) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [id, suspended] : suspended_) {

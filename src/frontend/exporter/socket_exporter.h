@@ -47,7 +47,6 @@ class SocketExporter final : public Exporter {
 
   DomainState get_domain_state(AttachmentId id) const override;
   std::map<AttachmentId, SuspendedAttachment> list_suspended_attachments() const override;
-  void set_suspended_state(AttachmentId id, const std::string& state) override;
   void close_suspended_connections(VolumeId volume_id) override;
 
  private:
