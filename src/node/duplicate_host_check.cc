@@ -29,7 +29,7 @@ DuplicateHostCheck::DuplicateHostCheck(EventLoop& loop, Network& network, KeyVal
       key_values_(key_values),
       directories_(directories.begin(), directories.end()),
       options_(std::move(options)),
-      channels_(loop, network, [this](const std::string&) { return recorded_.record.address(); }),
+      channels_(loop, network, [this](const std::string&) { return recorded_.address(); }),
       timer_(loop) {}
 
 void DuplicateHostCheck::start(StatusCallback done) {
@@ -43,17 +43,22 @@ void DuplicateHostCheck::read_record() {
       spdlog::warn("waiting for etcd: {}", format_status(result.status()));
       return timer_.start(kRetryDelay, [this] { read_record(); });
     }
-    const KeyValue& entry = result->current.at(0);
-    const uint64_t generation = metadata::decode_generation(result->current.at(1)).record.number();
-    recorded_ = {metadata::decode_value<proto::HostRecord>(entry).value_or(proto::HostRecord()),
-                 metadata::tag_revision(generation, entry.revision)};
-    const std::string& address = recorded_.record.address();
+    const KeyValue& registered = result->current.at(0);
+    const KeyValue& published = result->current.at(1);
+    // While the metadata is frozen, a host writes only its address key.
+    const bool is_published = published.revision > registered.revision &&
+                              metadata::decode_generation(result->current.at(2)).record.is_frozen();
+    recorded_ = metadata::decode_value<proto::HostRecord>(is_published ? published : registered)
+                    .value_or(proto::HostRecord());
+    const std::string& address = recorded_.address();
     const bool has_moved = !address.empty() && address != options_.listen_address;
     has_moved ? probe_address() : done_(absl::OkStatus());
   };
-  key_values_.execute(metadata::make_read_transaction(
-                          {metadata::get_host_key(options_.host_name), metadata::kGenerationKey}),
-                      lifetime_.guard(handle_result));
+  key_values_.execute(
+      metadata::make_read_transaction({metadata::get_host_key(options_.host_name),
+                                       metadata::get_address_key(options_.host_name),
+                                       metadata::kGenerationKey}),
+      lifetime_.guard(handle_result));
 }
 
 // A running daemon answers that it has no store with id zero.
@@ -63,7 +68,7 @@ void DuplicateHostCheck::probe_address() {
     done_(absl::FailedPreconditionError(
         fmt::format("host '{}' is already running at {}; stop that daemon, or give this machine "
                     "another name",
-                    options_.host_name, recorded_.record.address())));
+                    options_.host_name, recorded_.address())));
   };
   channels_.get_channel(options_.host_name)
       .call(rpc::kProbeReplica, proto::InspectReplicaRequest(), rpc::kNoTimeout, handle_response);
@@ -73,15 +78,13 @@ bool DuplicateHostCheck::is_own_directory(const DataDirectory::State& state) con
   const DirectoryLabel& label = state.label;
   // Releases before 0.4.1 recorded no store id.
   if (label.store_id == StoreId()) return !state.is_empty;
-  // A restored etcd may lack the host's newer stores.
-  return metadata::has_store(recorded_.record, label.store_id.value()) ||
-         label.watermark_revision > recorded_.revision;
+  return metadata::has_store(recorded_, label.store_id.value());
 }
 
 // The first match ends the check, so a device that hangs does not delay the others.
 void DuplicateHostCheck::inspect_directories() {
-  const std::string& address = recorded_.record.address();
-  if (address == options_.replaced_address || recorded_.record.store_ids().empty() ||
+  const std::string& address = recorded_.address();
+  if (address == options_.replaced_address || recorded_.store_ids().empty() ||
       is_ephemeral_port_of(options_.listen_address, address)) {
     return done_(absl::OkStatus());
   }
@@ -102,7 +105,7 @@ void DuplicateHostCheck::inspect_directories() {
         "host '{0}' is registered at {1}, and data_directory has none of its stores. That machine "
         "does not answer, but may still run. Give this machine another name, or, if that one will "
         "not return, add replaced_address = \"{1}\" to the configuration",
-        options_.host_name, recorded_.record.address())));
+        options_.host_name, recorded_.address())));
   });
 }
 

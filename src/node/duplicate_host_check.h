@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "io/key_value_store.h"
-#include "metadata/encoding.h"
 #include "node/data_directory.h"
 #include "proto/records.pb.h"
 #include "rpc/host_channels.h"
@@ -42,7 +41,7 @@ class DuplicateHostCheck {
   KeyValueStore& key_values_;
   const std::vector<DataDirectory*> directories_;
   const Options options_;
-  metadata::Versioned<proto::HostRecord> recorded_;
+  proto::HostRecord recorded_;
   StatusCallback done_;
   rpc::HostChannels channels_;
   Timer timer_;

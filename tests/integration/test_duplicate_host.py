@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.integration.test_partial_recovery import recover_metadata, replace_etcd
+from tests.integration.test_recovery import wait_until_frozen
 from tests.support.cluster import BUILD_DIRECTORY, MIB, READY_MESSAGE
 from tests.support.guest import create_filled_guest
 from tests.support.waiting import wait_until
@@ -19,10 +21,12 @@ def change_listen_port(config):
 
 
 @contextmanager
-def run_duplicate_daemon(cluster, extra_config=""):
+def run_duplicate_daemon(cluster, extra_config="", extra_directories=()):
     """Yields its output, once it is ready or has exited."""
     config_path = Path(cluster.get_processes()["host0"]["config_path"])
-    config = re.sub("(data|sockets)/host0", r"\1/duplicate", extra_config + config_path.read_text())
+    config = extra_config + config_path.read_text().replace("sockets/host0", "sockets/duplicate")
+    directories = [str(path) for path in (cluster.directory / "data/duplicate", *extra_directories)]
+    config = re.sub("data_directory = .*", f"data_directory = {directories}", config)
     config_path = config_path.with_name("duplicate.conf")
     config_path.write_text(change_listen_port(config))
     log_path = cluster.directory / "duplicate.log"
@@ -69,3 +73,22 @@ def test_duplicate_of_a_paused_host_is_refused(cluster):
         cluster.run("dev resume host0")
         assert READY_MESSAGE not in output
         assert "has none of its stores" in output
+
+
+def test_duplicate_with_the_directory_of_another_host_is_refused(cluster):
+    create_filled_guest(cluster, MIB).volume.run("detach")
+    cluster.kill("host0", "host2")
+    with run_duplicate_daemon(
+            cluster, extra_directories=[cluster.get_data_directory("host2")]) as output:
+        assert "has none of its stores" in output
+
+
+def test_duplicate_is_refused_after_the_loss_of_etcd(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    replace_etcd(cluster)
+    wait_until_frozen(cluster, "host0")
+    cluster.run("metadata recover --dry-run")  # Every host has then published its address.
+    with run_duplicate_daemon(cluster) as output:
+        assert "is already running at" in output
+    recover_metadata(cluster)
+    guest.write()
