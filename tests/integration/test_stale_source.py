@@ -79,3 +79,17 @@ def test_resumed_source_waits_for_the_hook_of_the_destination(deployment, volume
             client.wait_for_completion()
     else:
         client.wait_for_completion()
+
+
+def test_destination_without_libvirt_ends_if_it_starts_beside_a_resumed_source(volumes):
+    source = VhostUserClient(volumes[0].run("attach", "--host host0")["vhost_user_socket"])
+    source.start_ring()
+    destination = VhostUserClient(
+        volumes[0].run("prepare-migration", "--to host1")["vhost_user_socket"])
+    source.stop_ring()
+    source.start_ring()
+    source.write(0, BLOCK)
+    destination.start_ring()
+    with pytest.raises(OSError, match="status=1"):
+        destination.write(0, bytes(len(BLOCK)))
+    assert source.read(0, len(BLOCK)) == BLOCK

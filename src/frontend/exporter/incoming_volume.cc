@@ -96,7 +96,8 @@ void IncomingVolume::handle_first_mutation() {
   constexpr Duration kRetryInterval = 1ms;
   if (!context_.must_delay_first_mutation()) {
     // After a restart, the other volumes may open later, so only admit_writes() can rule them out.
-    if (stage_ == Stage::kAwaitingWrite && list_domain_volumes().size() > 1) start_round(Stage::kSwitching);
+    if (stage_ == Stage::kAwaitingWrite && list_domain_volumes().size() > 1)
+      start_round(Stage::kSwitching);
     return;
   }
   context_.update_barrier(has_watcher_barrier_, true);
