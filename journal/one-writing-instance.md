@@ -42,11 +42,16 @@ not wait at all. Both checks now run where a write gets its sequence.
 | A new kind of stream record | Changes the formats of the store, of backups and of the salvage. |
 | **Each volume rewrites one block with its own content** | Chosen. It is a partial write of zero bytes, and `check_abort()` needs no change. It adds one read and one commit to the first write of a domain with several volumes. |
 
-The hook still detaches a stale source's volumes. That covers a daemon that crashes between the volumes' commits.
+The first version took the daemon's exports with the domain's UUID for its volumes. An independent model tester made both instances write
+with that: after a crash, or without a connection, the cancelled volume has no export, and its absence counted as consent. The hook now
+writes the list beside each socket. The daemon deletes it once the migration is final, and the hook once the source has stopped.
+
+The hook still detaches all volumes once one is written, because the others may not be final if their source's host is down.
 
 ## Missing evidence
 
 - A saved state without the hook's metadata is refused, unless it has `skip_restore_check='yes'`. Deleting the element used to be the override.
+  With `virsh start; virsh managedsave`, the save preceded the metadata in at least 5 of 16 attempts on a loaded machine, so `started` now waits 150 ms.
 - A migration without it is accepted only if the owner's monitor reports an outgoing migration. Refusing all would break `virsh start; virsh migrate`.
 - A storage migration's FIFO delays the first write while it exists, not while it has a reader.
 - A killed monitor refuses new migrations, and delays the writes of a running one. `remora-activate` restarts the background processes.
@@ -58,7 +63,8 @@ The hook still detaches a stale source's volumes. That covers a daemon that cras
 - A domain of 0.4.1 has no monitor until `remora-activate` has run, and migrates as it did.
 - A second migration's job hides the end of the first. That matters only if the first destination is still prepared, and the source
   first writes during the second job, which libvirt or the hook then refuses.
-- A destination's daemon forgets an ended volume if it crashes before the hook has killed the domain. That instance can then write to its other volumes.
+- The source cancels only the volume that it writes. Its requests to another can fail until the hook has killed the destination and returned that one.
+- libvirt ignores a failure to save its status file, as on a full `/run`. The monitor then reports an outdated phase.
 
 ## The attachment's state machine
 

@@ -39,9 +39,8 @@ class Guest final : public Export, public SwitchoverListener {
 
   // A simulated guest has one volume, so only its outgoing phase matters.
   void set_attachment(IncomingAttachment& /*attachment*/) override {}
-  void handle_preparation(const std::string& /*domain_uuid*/) override {}
+  void handle_preparation() override {}
   void handle_preparation_end() override {}
-  void handle_earlier_switchover(const std::string& /*domain_uuid*/) override {}
   bool admit_writes() override { return true; }
   OutgoingPhase poll_outgoing_phase() override { return outgoing_phase_; }
   void set_outgoing_phase(OutgoingPhase phase) { outgoing_phase_ = phase; }

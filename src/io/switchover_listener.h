@@ -23,12 +23,10 @@ enum class OutgoingPhase : char {
 class IncomingAttachment {
  public:
   virtual ~IncomingAttachment() = default;
-  // True if it serves, and no abort can return the volume to a migration's source.
-  virtual bool is_migration_final() const = 0;
   // True if it has ended, and the volume may have stayed with the source or returned to it.
   virtual bool is_migration_aborted() const = 0;
-  // Makes the migration final, with a write that changes no data. `done` also runs after a failure,
-  // and may run at once.
+  // Makes the migration final: a write that changes no data rules out an abort. `done` also runs
+  // after a failure, and may run at once.
   virtual void finalize_migration(Callback<void()> done) = 0;
   // For the writes that SwitchoverListener::admit_writes() has delayed. Neither acts at once.
   virtual void retry_delayed_writes() = 0;
@@ -41,12 +39,9 @@ class SwitchoverListener {
   virtual ~SwitchoverListener() = default;
   // Precedes the other calls. `attachment` outlives the export.
   virtual void set_attachment(IncomingAttachment& attachment) = 0;
-  // `domain_uuid` is empty unless a libvirt domain is arriving. It may be repeated with a new one.
-  virtual void handle_preparation(const std::string& domain_uuid) = 0;
+  virtual void handle_preparation() = 0;
   // The attachment serves, or has ended.
   virtual void handle_preparation_end() = 0;
-  // The volume switched over to this domain before the daemon's restart.
-  virtual void handle_earlier_switchover(const std::string& domain_uuid) = 0;
   // False while the migration to this host is not final for all of the domain's volumes.
   virtual bool admit_writes() = 0;
   // Never blocks. Call it again later after kQueryPending.

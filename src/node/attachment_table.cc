@@ -22,11 +22,10 @@ void report_preparation_end(Attachment& attachment, SwitchoverListener& listener
   });
 }
 
-void report_preparation(Attachment& attachment, Export& guest_export,
-                        const proto::VirtualMachine& vm) {
+void report_preparation(Attachment& attachment, Export& guest_export) {
   auto* listener = dynamic_cast<SwitchoverListener*>(&guest_export);
   if (listener == nullptr) return;
-  listener->handle_preparation(vm.uuid());
+  listener->handle_preparation();
   report_preparation_end(attachment, *listener);
 }
 
@@ -219,9 +218,6 @@ void AttachmentTable::apply_settings(Entry& entry, const metadata::VersionedVolu
   for (const proto::Attachment* named : metadata::list_attachments(volume.record)) {
     if (named->id() == entry.attachment->get_identity().id() && named->has_vm()) {
       entry.guest_export->restrict_to_domain();
-      // The domain has started after the preparation.
-      if (entry.attachment->is_prepared() && !entry.attachment->get_identity().has_vm())
-        report_preparation(*entry.attachment, *entry.guest_export, named->vm());
     }
   }
   if (volume.record.size_bytes() <= entry.attachment->get_size_bytes()) return;
@@ -257,9 +253,6 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
           std::make_unique<DomainWriteGate>(host_.loop, *entry.attachment, *listener);
       entry.device->set_pause_query(
           std::bind_front(&DomainWriteGate::get_migration_pause, entry.write_gate.get()));
-      if (identity.has_vm() && record.attachment().id() == identity.id() &&
-          record.has_predecessor())
-        listener->handle_earlier_switchover(identity.vm().uuid());
     }
     entry.guest_export->set_attachment_reader(
         [&attachment = *entry.attachment, &volume = *entry.volume] {
@@ -270,7 +263,7 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
     entry.guest_export->set_serial(metadata::get_serial(record));
     if (identity.has_vm()) entry.guest_export->restrict_to_domain();
     if (record.attachment().id() != identity.id())
-      report_preparation(*entry.attachment, *entry.guest_export, identity.vm());
+      report_preparation(*entry.attachment, *entry.guest_export);
     if (suspended.contains(id))
       entry.attachment->restore_state(parse_restart_state(suspended.at(id)));
   }

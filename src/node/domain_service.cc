@@ -17,7 +17,7 @@ void add_domain_handler(const AttachmentTable& attachments, rpc::Server& server)
         report.set_is_unserved(attachment == nullptr || !attachment->get_serving_owner({}).ok());
         report.set_has_started_guest(attachment != nullptr && attachment->has_started_guest());
         DomainWriteGate* gate = attachments.find_write_gate(id);
-        if (gate == nullptr || !report.is_running()) return responder.reply(report);
+        if (gate == nullptr || !report.is_claimed()) return responder.reply(report);
         gate->query_outgoing_phase(
             [report, responder = std::move(responder)](OutgoingPhase phase) mutable {
               report.set_is_migrating_out(phase == OutgoingPhase::kMigrating ||

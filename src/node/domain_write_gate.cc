@@ -106,17 +106,10 @@ void DomainWriteGate::fail_delayed_writes() {
   failure_timer_.start(Duration::zero(), [this] { attachment_.fail_waiting_writes(); });
 }
 
-bool DomainWriteGate::is_migration_final() const {
-  const Owner* owner = attachment_.get_owner();
-  return owner != nullptr && owner->is_serving() &&
-         (!owner->get_effective_record().has_predecessor() ||
-          attachment_.has_written_since_migration());
-}
-
 // An uncommitted write makes the migration final only if its epoch survives.
 void DomainWriteGate::finalize_migration(Callback<void()> done) {
   const Owner* owner = attachment_.get_owner();
-  if (is_migration_final() &&
+  if (owner != nullptr && owner->is_serving() &&
       owner->get_stream().get_commit_point() >
           Sequence(owner->get_effective_record().predecessor().release_sequence())) {
     return done();

@@ -23,7 +23,6 @@ class DomainWriteGate final : public IncomingAttachment {
   // A monitor that does not answer in time counts as failed. `done` may run at once.
   void query_outgoing_phase(Callback<void(OutgoingPhase)> done);
 
-  bool is_migration_final() const override;
   bool is_migration_aborted() const override { return attachment_.is_migration_aborted(); }
   void finalize_migration(Callback<void()> done) override;
   void retry_delayed_writes() override { schedule_retry(Duration::zero()); }

@@ -79,6 +79,11 @@ bool is_socket_reserved(const std::string& socket_path) {
   return std::filesystem::is_symlink(get_link_path(socket_path), ignored);
 }
 
+std::string get_reserving_pid_path(const std::string& socket_path) {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(get_link_path(socket_path), ignored);
+}
+
 bool has_reserving_process(const std::string& socket_path) {
   const auto lock = query_write_lock(get_link_path(socket_path));
   return lock.ok() ? lock->l_type == F_WRLCK : !absl::IsNotFound(lock.status());

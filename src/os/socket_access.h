@@ -26,6 +26,8 @@ void remove_socket_reservation(const std::string& socket_path);
 absl::Status restore_socket_reservation(const std::string& socket_path);
 
 bool is_socket_reserved(const std::string& socket_path);
+// Returns an empty string if the socket is not reserved.
+std::string get_reserving_pid_path(const std::string& socket_path);
 // False only if the socket has no pid file, or that file is known to be unlocked.
 bool has_reserving_process(const std::string& socket_path);
 

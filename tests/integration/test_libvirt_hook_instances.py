@@ -1,5 +1,6 @@
 """Both instances of a domain run after its migration. The tests write libvirt's status file."""
 
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from tests.integration import test_libvirt_hook
 from tests.integration.test_libvirt_hook import BLOCK, DOMAIN_UUID, Domain, get_hosts
 from tests.support.cluster import MIB, CommandError
 from tests.support.hook_processes import kill_hook_processes, wait_for_hook_exit
+from tests.support.nbd_handle import NbdHandle
 from tests.support.waiting import wait_until
 
 deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
@@ -111,6 +113,33 @@ def test_destination_writes_no_volume_after_the_abort_of_one(deployment, volumes
         volume.run("migrate", "--to host1 --force")
     volumes[1].run("abort-migration")
     assert_writes_fail(destination)
+
+
+def crash_destination(deployment, destination):
+    """QEMU reconnects a disk only for a request."""
+    deployment.restart("host1")
+    deployment.wait_until_up("host1")
+    destination.handles = {"data": NbdHandle()}
+    destination.handles["data"].connect_unix(str(destination.link_directory / "data/nbd"))
+
+
+def test_restarted_destination_waits_for_a_volume_that_the_source_has_kept(deployment, source):
+    destination = resume_both_instances(deployment, source)
+    source.handles["log"].pwrite(BLOCK, 0)
+    crash_destination(deployment, destination)
+    handle = destination.handles.pop("data")
+    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(len(BLOCK))), 0)
+    wait_until(lambda: "waits for another volume" in deployment.read_log("host1"))
+    with socket.fromfd(handle.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as connection:
+        connection.shutdown(socket.SHUT_RDWR)
+    destination.stop()
+    assert source.handles["data"].pread(len(BLOCK), 0) == BLOCK
+
+
+def test_record_refuses_another_pid_directory(deployment, source):
+    with pytest.raises(CommandError, match="pass the hook's --pid-directory"):
+        Domain(deployment, "host0").run_hook("record")
+    start_migration(deployment, source)
 
 
 def test_only_one_of_two_simultaneous_first_writes_succeeds(deployment, source):

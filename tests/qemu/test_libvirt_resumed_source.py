@@ -45,6 +45,16 @@ def test_destination_is_stopped_once_the_resumed_source_has_written(site):
         assert read_block(site.source, device) == "later"
 
 
+def test_detached_volume_does_not_delay_the_first_write_once_the_source_has_stopped(site):
+    site.source.migrate_to(site.destination, "--live")
+    site.volumes[1].run("detach", "--force")
+    wait_until(lambda: not any(site.deployment.directory.glob("*/run/guests/*.incoming")),
+               description="the hook's background process to remove its lists")
+    site.deployment.reload_host("host1")
+    site.destination.wait_for_agent()
+    write_block(site.destination, "vdb", "destination")
+
+
 def test_domain_that_has_been_paused_keeps_the_preparations_of_later_migrations(site):
     source, destination = site.source, site.destination
     load = WriteLoad(source)

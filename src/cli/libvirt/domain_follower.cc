@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "cli/libvirt/domain_metadata.h"
@@ -60,6 +61,31 @@ absl::Status complete_incoming_migration(const StartedDomain& started, const Att
   return run_for_each_volume(started.cluster_directory, started.domain.volumes, complete_volume);
 }
 
+// Once the source has stopped, no volume's writes depend on another, which may have been detached.
+absl::Status remove_incoming_lists(const StartedDomain& started) {
+  const std::set<std::string>& volumes = started.domain.volumes;
+  const auto has_list = [&](const std::string& volume) {
+    return started.links.has_incoming_list(volume);
+  };
+  if (std::ranges::none_of(volumes, has_list)) return absl::OkStatus();
+  const auto check_source = [&](PlacementClient& client,
+                                const std::string& volume) -> absl::Status {
+    const auto attachments = list_attachments(client, volume);
+    if (!attachments.ok())
+      return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
+    if (is_attachment(attachments->owner(), started.links.get_source_attachment_id(volume)) ||
+        attachments->has_running_takeover() || may_have_vm(attachments->source())) {
+      return absl::UnavailableError(fmt::format("the source may still use volume {}", volume));
+    }
+    return absl::OkStatus();
+  };
+  REMORA_RETURN_IF_ERROR(run_for_each_volume(started.cluster_directory, volumes, check_source));
+  // The links may belong to the domain's next instance.
+  if (started.qemu.wait_for_exit(0s)) return absl::OkStatus();
+  for (const std::string& volume : volumes) started.links.remove_incoming_list(volume);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 // `virsh metadata` waits for libvirt's job, so it usually precedes the user's next command.
@@ -88,12 +114,14 @@ absl::Status follow_domain_start(const StartedDomain& started) {
     };
     REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, complete_volumes, /*max_delay=*/1s));
   }
-  return retry_until_exit(qemu, [&]() -> absl::Status {
+  const auto write_writer_ids = [&]() -> absl::Status {
     const auto writer_ids = read_previous_writer_ids(started.cluster_directory, ids);
     if (writer_ids.ok() || !has_source)
       REMORA_RETURN_IF_ERROR(write_metadata(writer_ids.value_or(AttachmentIds())));
     return writer_ids.status();
-  });
+  };
+  REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, write_writer_ids));
+  return retry_until_exit(qemu, [&] { return remove_incoming_lists(started); });
 }
 
 }  // namespace remora::cli

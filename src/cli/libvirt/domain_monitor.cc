@@ -6,7 +6,7 @@
 #include "base/status_macros.h"
 #include "cli/libvirt/background_process.h"
 #include "cli/libvirt/start_watcher.h"
-#include "frontend/common/domain_monitor_paths.h"
+#include "frontend/common/domain_files.h"
 #include "network/sockets.h"
 
 namespace remora::cli {

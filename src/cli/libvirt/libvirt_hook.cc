@@ -35,6 +35,8 @@ using enum LibvirtLinks::IncomingMark;
 
 // How long an incoming migration waits for the takeover with which a repair or drain begins.
 constexpr Duration kTakeoverTimeout = 10s;
+// Lets the follower's `virsh metadata` reach libvirtd before `virsh start` returns.
+constexpr Duration kFollowerStartDelay = 150ms;
 
 absl::StatusOr<std::string> load_host_name(const fs::path& cluster_directory) {
   REMORA_ASSIGN_OR_RETURN(const auto config, load_node_config(cluster_directory / "node.toml"));
@@ -171,9 +173,11 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   for (const std::string& volume : mark == kWithSource ? unreleased_volumes : domain.volumes) {
     REMORA_RETURN_IF_ERROR(earlier_exit.check_host_is_not_destination(volume));
   }
-  if (mark == kWithSource)
-    return link_volumes(cluster_directory, host, domain, links, rpc::kPrepareMigration,
-                        unreleased_volumes, start_time);
+  if (mark == kWithSource) {
+    REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, links,
+                                        rpc::kPrepareMigration, unreleased_volumes, start_time));
+    return links.write_incoming_lists(domain.volumes);
+  }
   const Deadline deadline = start_time + start_timeout;
   REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume,
                                       unreleased_volumes, deadline));
@@ -306,6 +310,8 @@ absl::Status start_background_processes(const fs::path& cluster_directory,
         .IgnoreError();
   }));
   proxies.follower.reset();
+  // A domain that is saved before the follower has set its metadata needs the restore override.
+  if (!qemu.is_incoming) std::this_thread::sleep_for(kFollowerStartDelay);
   return start_domain_monitor(domain, links, get_status_path(arguments.pid_directory, domain.name),
                               qemu.process, *proxies.monitor);
 }
@@ -340,6 +346,10 @@ absl::StatusOr<std::string> run_operation(const fs::path& cluster_directory,
   REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
   const std::string pid_path = get_pid_path(arguments.pid_directory, domain.name);
   const LibvirtLinks links(arguments.link_directory, domain.uuid, pid_path);
+  if (arguments.operation == "record") {
+    for (const std::string& volume : domain.volumes)
+      REMORA_RETURN_IF_ERROR(links.check_pid_path(volume));
+  }
   if (proxies.monitor && !domain.volumes.empty()) {
     const auto qemu = find_domain_process(domain, pid_path, *proxies.monitor);
     if (qemu.ok()) {

@@ -7,7 +7,7 @@
 #include "base/status_macros.h"
 #include "cli/client/nbd_writer.h"
 #include "cli/libvirt/libvirt_xml.h"
-#include "frontend/common/domain_monitor_paths.h"
+#include "frontend/common/domain_files.h"
 #include "frontend/common/guest_start.h"
 #include "os/files.h"
 #include "os/socket_access.h"
@@ -33,6 +33,7 @@ void remove_link(const fs::path& path) {
     remove_socket_reservation(socket);
     std::error_code ignored;
     fs::remove(socket.string() + kGuestStartFifoSuffix, ignored);
+    fs::remove(get_incoming_list_path(socket), ignored);
     fs::remove(get_status_link_path(socket), ignored);
     fs::remove(get_monitor_socket_path(socket), ignored);
   }
@@ -100,6 +101,35 @@ absl::Status LibvirtLinks::set_source_attachment_id(const std::string& volume, u
 
 uint64_t LibvirtLinks::get_source_attachment_id(const std::string& volume) const {
   return parse_attachment_id(read_file(directory_ / volume / kSourceFileName).value_or(""));
+}
+
+absl::Status LibvirtLinks::check_pid_path(const std::string& volume) const {
+  const std::string pid_path = get_reserving_pid_path(get_nbd_socket_path(volume));
+  if (pid_path.empty() || fs::path(pid_path).parent_path() == fs::path(pid_path_).parent_path())
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("volume {} is reserved for pid_path={}, not {}; pass the hook's --pid-directory",
+                  volume, pid_path, pid_path_));
+}
+
+absl::Status LibvirtLinks::write_incoming_lists(const std::set<std::string>& volumes) const {
+  if (volumes.size() < 2) return absl::OkStatus();
+  std::string list;
+  for (const std::string& volume : volumes) list += fmt::format("{}\n", get_attachment_id(volume));
+  for (const std::string& volume : volumes) {
+    REMORA_RETURN_IF_ERROR(
+        replace_file(get_incoming_list_path(get_nbd_socket_path(volume)), list, 0644));
+  }
+  return absl::OkStatus();
+}
+
+bool LibvirtLinks::has_incoming_list(const std::string& volume) const {
+  const fs::path socket = get_nbd_socket_path(volume);
+  return !socket.empty() && fs::exists(get_incoming_list_path(socket));
+}
+
+void LibvirtLinks::remove_incoming_list(const std::string& volume) const {
+  if (has_incoming_list(volume)) fs::remove(get_incoming_list_path(get_nbd_socket_path(volume)));
 }
 
 absl::Status LibvirtLinks::reserve_linked_sockets(const std::string& volume,

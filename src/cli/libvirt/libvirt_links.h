@@ -49,6 +49,12 @@ class LibvirtLinks {
   // For a claimed volume. The id is zero unless it was set.
   absl::Status set_source_attachment_id(const std::string& volume, uint64_t id) const;
   uint64_t get_source_attachment_id(const std::string& volume) const;
+  // Fails if the volume's sockets are reserved with another pid file than this object's.
+  absl::Status check_pid_path(const std::string& volume) const;
+  // For linked volumes: see get_incoming_list_path(). A single volume needs no list.
+  absl::Status write_incoming_lists(const std::set<std::string>& volumes) const;
+  bool has_incoming_list(const std::string& volume) const;
+  void remove_incoming_list(const std::string& volume) const;
   // Reserves the sockets, and changes no link. Fails with kAborted if the links name other ones.
   absl::Status reserve_linked_sockets(const std::string& volume,
                                       const proto::AttachmentInfo& attachment) const;

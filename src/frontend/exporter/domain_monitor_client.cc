@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "frontend/common/domain_monitor_paths.h"
+#include "frontend/common/domain_files.h"
 #include "network/sockets.h"
 #include "os/files.h"
 

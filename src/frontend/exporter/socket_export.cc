@@ -35,8 +35,7 @@ SocketExport::SocketExport(Reactor& reactor, std::string volume_name, Attachment
       context_{
           std::move(volume_name), device, [this] { schedule_update(); },
           [this](GuestStart start) { report_guest_start(vhost_listener_->get_address(), start); }},
-      incoming_volume_(incoming_volumes, reactor, id, context_,
-                       [this] { return is_socket_reserved(nbd_listener_->get_address()); }),
+      incoming_volume_(incoming_volumes, reactor, id, context_),
       nbd_server_(context_),
       vhost_server_(reactor, context_, this) {
   context_.has_unhandled_close = [this] { return has_unhandled_close(/*min_socket_count=*/2); };
@@ -56,6 +55,7 @@ absl::Status SocketExport::listen(const std::string& path_prefix) {
   REMORA_ASSIGN_OR_RETURN(nbd_listener_, create_listener(path_prefix + kNbdSuffix, accept_nbd));
   REMORA_ASSIGN_OR_RETURN(vhost_listener_,
                           create_listener(path_prefix + kVhostUserSuffix, accept_vhost));
+  incoming_volume_.set_socket_directory(std::filesystem::path(path_prefix).parent_path());
   monitor_client_ = std::make_unique<DomainMonitorClient>(nbd_listener_->get_address());
   return absl::OkStatus();
 }
@@ -73,11 +73,6 @@ absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
   };
   return std::make_unique<SocketListener>(reactor_, std::move(socket), path, /*handshakes=*/nullptr,
                                           std::move(accept_if_permitted));
-}
-
-void SocketExport::handle_preparation(const std::string& domain_uuid) {
-  context_.is_awaiting_switchover = true;
-  if (!domain_uuid.empty()) incoming_volume_.handle_preparation(domain_uuid);
 }
 
 void SocketExport::handle_preparation_end() {

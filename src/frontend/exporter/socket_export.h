@@ -54,13 +54,10 @@ class SocketExport final : public Export,
   ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
   void handle_resize() override { vhost_server_.announce_size(); }
-  void handle_preparation(const std::string& domain_uuid) override;
+  void handle_preparation() override { context_.is_awaiting_switchover = true; }
   void handle_preparation_end() override;
   void set_attachment(IncomingAttachment& attachment) override {
     incoming_volume_.set_attachment(attachment);
-  }
-  void handle_earlier_switchover(const std::string& domain_uuid) override {
-    incoming_volume_.handle_earlier_switchover(domain_uuid);
   }
   bool admit_writes() override { return incoming_volume_.admit_writes(); }
   OutgoingPhase poll_outgoing_phase() override { return monitor_client_->poll_phase(); }

@@ -117,7 +117,7 @@ class SocketExporterTest : public testing::Test {
 class DelayedFirstWriteTest : public SocketExporterTest {
  protected:
   void SetUp() override {
-    dynamic_cast<SwitchoverListener&>(*volume).handle_preparation("uuid");
+    dynamic_cast<SwitchoverListener&>(*volume).handle_preparation();
     ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
     fifo = open_file(path, O_RDWR | O_NONBLOCK).value();
     device.is_paused = true;
