@@ -42,6 +42,8 @@ The policy now records whether the host was down when the command ran.
 
 - An intact replica is not as good as a confirmed one. Hosts that were all off during a restore of etcd are intact, and agree
   with the outdated record. So replies without a confirmed one still count as one missing member.
+- A declaration of loss first lasted as long as the removal. An independent model tester let the host return and acknowledge
+  writes, and then got a stale read, in 2 of 2 runs. A boot or an answered poll now ends the declaration.
 - The stop first awaited the final watermark before it released the leases. With a slow etcd that delayed the release by
   its timeout, and two scenarios failed. Both now share one wait of 500 ms.
 - The upgrade from 0.4.1 seemed safe, because owners exclude a host that is down. If it has failed seconds earlier, they have not: both
@@ -51,5 +53,6 @@ The policy now records whether the host was down when the command ran.
 ## Limits
 
 - A power loss of two members beside a dead third needs an operator. Three intact answers equal those after two rollbacks.
+- A host that stops after etcd, and then reboots, leaves no proof.
 - If etcd and two disks all return to the same clean shutdown, nothing that is running shows it.
 - `socket_directory` must not be restored from a copy without a reboot. The package puts it on tmpfs.

@@ -63,6 +63,17 @@ class AbsentMemberTest : public IdleClusterFixture {
     ASSERT_TRUE(simulation->run_for(1s));
   }
 
+  // `second_peer` stays a member.
+  void start_removal_without_target() {
+    for (const auto& host : cluster->hosts) {
+      if (get_role(*host) != proto::ROLE_FULL) host->get_process().crash();
+    }
+    ASSERT_TRUE(simulation->run_for(1s));
+    simulation->get_operator().remove_host(second_peer->get_name());
+    ASSERT_TRUE(
+        cluster->run_until([&] { return is_draining(*cluster, second_peer->get_name()); }, 5s));
+  }
+
   // The duration exceeds the grace period of a mass restart.
   void expect_wait_until_healing() {
     ASSERT_TRUE(simulation->run_for(10 * kReplacementDelay));
@@ -103,14 +114,27 @@ TEST_P(AbsentMemberTest, CleanShutdownDoesNotHideAnEarlierRollback) {
 }
 
 TEST_P(AbsentMemberTest, RemovalOfARunningHostDoesNotDeclareItLost) {
-  second_peer->get_key_values().set_reachable(false);
-  for (Host* host : list_hosts(proto::ROLE_UNSPECIFIED)) host->get_process().crash();
-  // The drain now has no target.
-  for (Host* host : {spare, second_spare}) host->get_process().crash();
-  ASSERT_TRUE(simulation->run_for(1s));
-  simulation->get_operator().remove_host(second_peer->get_name());
-  ASSERT_TRUE(simulation->run_for(200ms));
-  ASSERT_TRUE(is_draining(*cluster, second_peer->get_name()));
+  ASSERT_NO_FATAL_FAILURE(start_removal_without_target());
+  ASSERT_NO_FATAL_FAILURE(roll_back_two_members());
+  expect_wait_until_healing();
+}
+
+TEST_P(AbsentMemberTest, RestartEndsTheDeclarationThatAHostIsLost) {
+  second_peer->get_process().crash();
+  ASSERT_NO_FATAL_FAILURE(start_removal_without_target());
+  stop_placement();
+  second_peer->start_daemon();
+  ASSERT_TRUE(simulation->run_for(2s));
+  ASSERT_NO_FATAL_FAILURE(roll_back_two_members());
+  start_placement();
+  expect_wait_until_healing();
+}
+
+TEST_P(AbsentMemberTest, AnswerInTheSameBootEndsTheDeclarationThatAHostIsLost) {
+  second_peer->get_process().pause();
+  ASSERT_NO_FATAL_FAILURE(start_removal_without_target());
+  second_peer->get_process().resume();
+  ASSERT_TRUE(simulation->run_for(2s));
   ASSERT_NO_FATAL_FAILURE(roll_back_two_members());
   expect_wait_until_healing();
 }

@@ -120,11 +120,16 @@ void HostCommands::remove_host(const proto::NamedHostRequest& request, const Com
           read_policy(host.name, on_success(std::move(done), unregister_host));
         };
         if (request.is_repeated()) return check_policy({}, std::move(done));
-        const auto retire_host = [is_down = !host.is_up](proto::HostPolicy& policy) {
+        const auto retire_host = [&host](proto::HostPolicy& policy) {
           policy = make_policy(true, true);
-          policy.set_is_declared_lost(is_down);
+          policy.set_is_declared_lost(!host.is_up);
         };
-        change_policy(host.name, deadline, retire_host, on_success(std::move(done), check_policy));
+        // The host may have failed since its last poll.
+        context_.monitor.await_reports(
+            {host.name}, lifetime_.guard([=, this, &host, done = std::move(done)]() mutable {
+              change_policy(host.name, deadline, retire_host,
+                            on_success(std::move(done), check_policy));
+            }));
       });
 }
 

@@ -47,7 +47,6 @@ HostMonitor::HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store
             update_view(get_host_name(key), [&](HostView& host) {
               host.is_draining = current != nullptr && current->record.is_draining();
               host.is_retiring = current != nullptr && current->record.is_retiring();
-              host.is_declared_lost = host.is_retiring && current->record.is_declared_lost();
             });
           },
           [this] { events_.on_cache_update(); }),
@@ -199,9 +198,34 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
   poll_host(name, kPollTimeout, [] {});
 }
 
+// A host rewrites its record at each boot, which ends a declaration even if no instance was
+// running.
+bool HostMonitor::is_declared_lost(const std::string& name) const {
+  const auto* policy = policies_.find(metadata::get_host_policy_key(name));
+  const auto* record = records_.find(metadata::get_host_key(name));
+  return policy != nullptr && policy->record.is_declared_lost() &&
+         (record == nullptr || record->revision < policy->revision);
+}
+
+// A host that answers may acknowledge writes whose loss the operator has not accepted. The next
+// poll repeats a failed swap.
+void HostMonitor::revoke_loss_declaration(const std::string& name) {
+  const std::string key = metadata::get_host_policy_key(name);
+  const auto* entry = policies_.find(key);
+  if (entry == nullptr || !entry->record.is_declared_lost()) return;
+  proto::HostPolicy policy = entry->record;
+  policy.set_is_declared_lost(false);
+  store_.execute(
+      {.conditions = {{key, entry->revision}}, .puts = {{key, metadata::encode_value(policy)}}},
+      [](const absl::StatusOr<TransactionResult>& /*result*/) {});
+}
+
 void HostMonitor::update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update) {
   const auto previous_state = table_.get_host(name).encode_planning_state();
-  table_.update_host(name, update);
+  table_.update_host(name, [&](HostView& host) {
+    update(host);
+    host.is_declared_lost = host.is_retiring && is_declared_lost(name);
+  });
   const HostView& view = table_.get_host(name);
   if (view.encode_planning_state() != previous_state) events_.on_host_change(view);
 }
@@ -300,6 +324,7 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, 
       parsed_report_.has_uptime_ms() && !previous.has_grant()) {
     restarts_.record_restart(name, loop_.get_time(), parsed_report_.uptime_ms() * 1ms);
   }
+  if (is_up && previous.is_retiring) revoke_loss_declaration(name);
   if (is_up && host.down_since) {
     spdlog::info("host {} is up", name);
     host.down_since.reset();

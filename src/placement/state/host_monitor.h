@@ -114,6 +114,8 @@ class HostMonitor {
   void check_reports(std::vector<std::string> names, uint64_t poll_id, Callback<void()> done);
   void set_unreachable(Host& host, bool is_unreachable);
   void handle_record(const std::string& name, const proto::HostRecord* record);
+  bool is_declared_lost(const std::string& name) const;
+  void revoke_loss_declaration(const std::string& name);
   void update_view(const std::string& name, absl::FunctionRef<void(HostView&)> update);
   void poll_host(const std::string& name, Duration timeout, Callback<void()> done);
   void exchange_leader_revision(const std::string& name);
