@@ -21,6 +21,7 @@ check_cluster() {
       echo "remora-activate: this machine cannot check the cluster" >&2
       return 2
     }
+    # The report is from the released 0.4.1, which shows an activated host only in this message.
     case $report in *'incompatible version'*) return 0 ;; esac
     printf %s "$report" | grep -q '"is_up": *false' || return 0
     sleep 1
