@@ -10,10 +10,10 @@ namespace {
 constexpr Duration kRestartDelay = 500ms;
 
 ProcessOptions draw_process_options(Random& random, const Parameters& parameters) {
-  // Any two of these rates differ by less than 10%.
+  // Linux slews a clock by up to 11%.
   return {.clock_offset = random.draw_log_uniform(1s, 1000h),
           .clock_rate_permille =
-              parameters.has_clock_drift ? random.draw_element<int64_t>({953, 1000, 1047}) : 1000,
+              parameters.has_clock_drift ? random.draw_element<int64_t>({890, 1000, 1110}) : 1000,
           .max_iteration_duration = parameters.max_iteration_duration,
           .message_latency = {1us, 5us + 5 * parameters.max_iteration_duration}};
 }

@@ -11,9 +11,10 @@ namespace remora {
 // use of time for safety.
 class ReadLease {
  public:
-  static constexpr Duration kDuration = 1s;
-  // How long a takeover waits after its seal. Allows for clock rates that differ by under 10%.
-  static constexpr Duration kExpiryWait = kDuration * 11 / 10;
+  // How long a takeover waits after its seal.
+  static constexpr Duration kExpiryWait = 1100ms;
+  // Linux lets a time daemon slew each clock by up to 11%, and 0.89 / 1.11 exceeds 4 / 5.
+  static constexpr Duration kDuration = kExpiryWait * 4 / 5;
 
   explicit ReadLease(EventLoop& loop) : loop_(loop) {}
 
