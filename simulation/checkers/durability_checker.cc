@@ -27,8 +27,9 @@ SequenceSet intersect_sets(SequenceSet first, const SequenceSet& second) {
 
 }  // namespace
 
-DurabilityChecker::DurabilityChecker(Environment& environment, const proto::VolumeRecord& record)
-    : environment_(environment), record_(record) {}
+DurabilityChecker::DurabilityChecker(Environment& environment, const proto::VolumeRecord& record,
+                                     WitnessChecker& witnesses)
+    : environment_(environment), record_(record), witnesses_(witnesses) {}
 
 DurabilityChecker::Holdings DurabilityChecker::capture_holdings(const Replica& replica) {
   Holdings holdings;
@@ -145,14 +146,18 @@ bool DurabilityChecker::is_epoch_stored(Epoch epoch) const {
 bool DurabilityChecker::is_durable(const RecordHeader& header, ChunkIndex chunk) {
   if (!is_epoch_stored(header.epoch)) return false;
   std::set<std::string_view> hosts;
+  std::set<ReplicaId> holders;
   for (const proto::Member& member : record_.members()) {
     Holdings& holdings = replicas_[ReplicaId(member.replica_id())].holdings;
     if (holdings.records[header.epoch].contains(header.sequence) ||
         get_held_sequences(holdings, chunk.value()).contains(header.sequence)) {
       hosts.insert(member.host());
+      holders.emplace(member.replica_id());
     }
   }
-  return hosts.size() >= kCopyCount;
+  if (hosts.size() < kCopyCount) return false;
+  witnesses_.acknowledge_write(holders);
+  return true;
 }
 
 void DurabilityChecker::add_holdings(ReplicaId replica, uint64_t drop_count, Holdings holdings) {

@@ -7,6 +7,7 @@
 #include "proto/records.pb.h"
 #include "simulation/checkers/environment.h"
 #include "simulation/checkers/guest_request.h"
+#include "simulation/checkers/witness_checker.h"
 #include "store/contract/store.h"
 
 namespace remora::sim {
@@ -27,7 +28,8 @@ class DurabilityChecker {
   };
 
   // `record` is the volume's current record and outlives this object.
-  DurabilityChecker(Environment& environment, const proto::VolumeRecord& record);
+  DurabilityChecker(Environment& environment, const proto::VolumeRecord& record,
+                    WitnessChecker& witnesses);
 
   static Holdings capture_holdings(const Replica& replica);
 
@@ -77,6 +79,7 @@ class DurabilityChecker {
 
   Environment& environment_;
   const proto::VolumeRecord& record_;
+  WitnessChecker& witnesses_;
   Sequence commit_point_;
   Sequence observed_commit_point_;  // Ignores the record.
   std::map<ReplicaId, ReplicaState> replicas_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "simulation/io/key_value_service.h"
@@ -31,7 +32,8 @@ struct Environment {
   Scheduler scheduler;
   NetworkFabric fabric{scheduler};
   KeyValueService etcd{scheduler};
-  uint64_t last_tick = 0;  // A logical clock for the checkers.
+  uint64_t last_tick = 0;               // A logical clock for the checkers.
+  std::set<std::string> damaged_hosts;  // A fault has destroyed or rolled back one of their stores.
   Counters counters;
   std::string violation;
 };

@@ -36,6 +36,7 @@ class TrackedStore::TrackedReplica final : public Replica {
     const proto::VersionedRecord stored = load_record(replica_);
     volume_.durability.observe_stored_record(store_.process_.get_name(),
                                              get_last_writable_epoch(stored.record()));
+    volume_.witnesses.observe_stored_record(id_, stored.revision());
     volume_.ownership.observe_direct_successor(stored.direct_successor());
   }
   void grow(uint64_t chunk_count) override { replica_.grow(chunk_count); }

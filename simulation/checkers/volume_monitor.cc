@@ -25,6 +25,9 @@ std::string describe_record(const proto::VolumeRecord& record) {
   for (const proto::Member& member : record.members()) {
     text += fmt::format(" {}={:016x}@{}", proto::Role_Name(member.role()), member.replica_id(),
                         member.host());
+    if (member.is_excluded()) text += ",excluded";
+    if (member.is_unannounced()) text += ",unannounced";
+    if (!member.is_witness()) text += ",no-witness";
   }
   return text;
 }
@@ -150,16 +153,18 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
     return;
   }
   if (volume->is_rolled_back && !is_rebuilt) {
+    if (ignores_outdated_records_) return;
     if (is_claim_by_owner(next)) return;  // It has no effect until members accept it.
     if (!is_restore_detectable_ || environment_.etcd.is_rollback_known()) {
       return environment_.report_violation("an outdated record changed before the freeze");
     }
-    ++environment_.counters["record: unnoticed rollback (known issue L19)"];
+    ++environment_.counters["record: unnoticed rollback"];
     environment_.etcd.set_restored(true);
     if (change.revision != 0) return;  // A deletion's tombstones outlast the recovery.
     volume->record.clear_attachment();
   }
   if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
+  volume->witnesses.handle_record_change({next, change.revision}, is_rebuilt);
   apply_record(*volume, std::move(next), is_rebuilt);
 }
 

@@ -22,7 +22,8 @@ struct MonitoredVolume {
   MonitoredVolume(Environment& environment, proto::VolumeRecord initial_record)
       : record(std::move(initial_record)),
         data(environment, record.name(), record.size_bytes()),
-        durability(environment, record),
+        witnesses(environment),
+        durability(environment, record, witnesses),
         ownership(environment, record) {}
 
   bool is_deleted() const { return record.members().empty(); }
@@ -33,6 +34,7 @@ struct MonitoredVolume {
   uint64_t max_size_bytes = 0;  // Above the record's size if a recovery has undone a resize.
   ConfirmedChanges confirmed;
   DataChecker data;
+  WitnessChecker witnesses;
   DurabilityChecker durability;
   OwnershipChecker ownership;
 };
@@ -54,10 +56,13 @@ class VolumeMonitor {
   void observe_release(MonitoredVolume& volume, const RecordHeader& release);
 
   // The change of an outdated record is a violation. After this call and until a recovery, one
-  // case is exempt: its writer has not seen the revision decrease (known issue L19). The simulated
+  // case is exempt: its writer has not seen the revision decrease. The simulated
   // etcd then reports a restore, so that the seed continues.
   void enable_restore_detection() { is_restore_detectable_ = true; }
-  // True under that exemption if `id` is the volume's attachment, but not in etcd's record.
+  // Exempts every change of an outdated record, and lets etcd report nothing. The checkers keep the
+  // record from before the rollback.
+  void ignore_outdated_records() { ignores_outdated_records_ = true; }
+  // True under the first exemption if `id` is the volume's attachment, but not in etcd's record.
   bool has_rollback_hidden(const MonitoredVolume& volume, AttachmentId id) const;
   bool is_metadata_frozen() const;
   // A recovery has finished. A volume that it has not rebuilt must not have had data, unless the
@@ -90,6 +95,7 @@ class VolumeMonitor {
   Environment& environment_;
   uint64_t observer_id_;
   bool is_restore_detectable_ = false;
+  bool ignores_outdated_records_ = false;
   std::map<VolumeId, std::unique_ptr<MonitoredVolume>> volumes_;
   std::map<std::string, MonitoredVolume*> volumes_by_name_;
   ChangeCallback on_change_;

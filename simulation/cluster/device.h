@@ -61,7 +61,10 @@ class Device final : public DataDirectory {
   bool corrupt_map_page();
 
   // From now on the store may lose durable data, and once more its id.
-  void mark_damaged() { ++damage_count_; }
+  void mark_damaged() {
+    ++damage_count_;
+    environment_.damaged_hosts.insert(process_.get_name());
+  }
   bool is_damaged() const { return damage_count_ > 0; }
   // Checks that no more stores were replaced than faults have damaged.
   void check_store_id();

@@ -46,17 +46,21 @@ TEST_P(MaintenanceScenarioTest, RebootKeepsTheCopyAndTheNextHostWaitsForIt) {
 }
 
 // Of five hosts, only the owner, the spare and the draining one survive.
-TEST_P(MaintenanceScenarioTest, WritesResumeOnADrainingHostAfterTwoHostsAreLost) {
+TEST_P(MaintenanceScenarioTest, WritesResumeOnADrainingHostOnceTwoLostHostsAreRemoved) {
   ASSERT_NO_FATAL_FAILURE(start_cluster(5));
   simulation->get_operator().set_draining(list_hosts(proto::ROLE_SPARE).at(0)->get_name(), true);
   ASSERT_TRUE(simulation->run_for(1s));
-  for (const Host* host : list_hosts(proto::ROLE_FULL)) {
-    cluster->environment.fabric.isolate_process(host->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.members_size() == 4; }, 60s));
+  const std::vector<Host*> lost_hosts = list_hosts(proto::ROLE_FULL);
+  for (Host* host : lost_hosts) {
+    host->get_device().mark_damaged();
+    host->lose_host();
   }
-  ASSERT_TRUE(simulation->run_for(500ms));
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_FALSE(wait_for_write(5s));  // Two of four witnesses are no quorum.
+  for (const Host* host : lost_hosts) simulation->get_operator().remove_host(host->get_name());
   // A poll's interval and timeout, and a margin.
   EXPECT_TRUE(wait_for_write(3s));
-  cluster->environment.fabric.heal_partitions();
   EXPECT_TRUE(simulation->check_recovery());
 }
 

@@ -213,12 +213,14 @@ TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
     cluster->environment.report_violation("commit counted a member that a recovery could omit");
   }
   first_peer->get_process().resume();
-  EXPECT_TRUE(wait_for_write(1s));
+  if (wait_for_write(500ms)) cluster->environment.report_violation("a new member has voted");
+  reconnect_hosts(*owner, *second_peer);
+  EXPECT_TRUE(wait_for_write(5s));
   check_recovery_after_healing();
 }
 
 // L7: otherwise a recovery that surveys every member of the earlier record would trust it.
-TEST_P(MetadataLossTest, NewMembersCountOnlyOnceAnEarlierMemberKnowsOfThem) {
+TEST_P(MetadataLossTest, NewMembersCountOnlyOnceThreeWitnessesKnowOfThem) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
   partition_hosts({owner}, {first_peer, second_peer, spare, second_spare});
   owner->get_device().get_disk().get_options().latency = {40s, 40s};
@@ -226,7 +228,9 @@ TEST_P(MetadataLossTest, NewMembersCountOnlyOnceAnEarlierMemberKnowsOfThem) {
     cluster->environment.report_violation("commit counted only members that no earlier one knows");
   }
   EXPECT_GE(volume->record.members_size(), 8);
-  reconnect_hosts(*owner, *first_peer);
+  for (const Host* host : {first_peer, second_peer}) reconnect_hosts(*owner, *host);
+  if (wait_for_write(10s)) cluster->environment.report_violation("two witnesses were a quorum");
+  reconnect_hosts(*owner, *spare);
   EXPECT_TRUE(wait_for_write(10s));
 }
 

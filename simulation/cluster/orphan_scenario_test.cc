@@ -145,6 +145,7 @@ TEST_P(OrphanScenarioTest, TombstoneThatARecoveryHasDroppedDeletesNothingFromARe
   ASSERT_TRUE(simulation->run_for(20s));
   ASSERT_NE(etcd.read(key).revision, 0);
 
+  stop_placement();  // A repair would delete the replica too.
   restore_backup({});
   simulation->get_metadata_loss().declare_absent(host.get_name());
   simulation->get_metadata_loss().start_recovery();

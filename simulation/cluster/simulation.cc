@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "replication/record/witnesses.h"
 #include "simulation/cluster/convergence.h"
 
 namespace remora::sim {
@@ -152,11 +153,17 @@ void Simulation::replace_lost_hosts_if_blocked() {
            (has_two_damaged_members(volume->record) ||
             std::ranges::any_of(volume->record.members(), is_lost));
   };
+  // One of three witnesses is no quorum, and in a larger cluster neither are two of four.
+  const auto lacks_witnesses = [&](const MonitoredVolume* volume) {
+    return !has_all_witnesses(volume->record) && has_two_damaged_members(volume->record) &&
+           std::ranges::any_of(volume->record.members(), is_witness_candidate);
+  };
   const auto is_deletion_blocked = [&](const MonitoredVolume* volume) {
     return has_two_damaged_members(cluster_.monitor.read_record(*volume));
   };
   const bool is_blocked =
       std::ranges::any_of(cluster_.monitor.list_live_volumes(), is_takeover_blocked) ||
+      std::ranges::any_of(cluster_.monitor.list_live_volumes(), lacks_witnesses) ||
       std::ranges::any_of(cluster_.monitor.list_revived_volumes(), is_deletion_blocked);
   blocked_duration_ = is_blocked ? blocked_duration_ + kPollInterval : 0s;
   if (blocked_duration_ < kHostReplacementDelay) return;

@@ -40,12 +40,16 @@ class TakeoverScenarioTest : public IdleClusterFixture {
 TEST_P(TakeoverScenarioTest, TwoHostsAreDestroyedWhileADeadMemberIsListed) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
   stop_placement();  // It would replace the offline spare.
+  spare->get_device().mark_damaged();
   spare->lose_host();
   std::ignore = wait_for_exclusion(*spare, true);
   ASSERT_TRUE(write_block(*owner));
   restart_from_snapshot(*owner, {});
   restart_from_snapshot(*first_peer, {});
   start_placement();
+  ASSERT_TRUE(simulation->run_for(20s));
+  // Three of five witnesses are gone, and only this one could have stored a later epoch.
+  simulation->get_operator().remove_host(spare->get_name());
   ASSERT_TRUE(simulation->run_for(20s));
   if (!write_block(*owner))
     cluster->environment.report_violation("takeover waits for a dead member");
@@ -67,18 +71,24 @@ TEST_P(TakeoverScenarioTest, ThreeCopiesAreReportedOnlyOnceTheMembersHaveStoredA
 
 TEST_P(TakeoverScenarioTest, RecordShowsTheCommitsThatCountedAnExcludedMember) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
-  // The spare learns of neither the write nor its commit.
+  // The spares learn of neither the write nor its commit.
   stop_placement();
-  partition_hosts({owner}, {spare});
+  partition_hosts({owner}, {spare, second_spare});
   ASSERT_TRUE(write_block(*owner));
   restart_from_snapshot(*first_peer, {});
   ASSERT_TRUE(wait_for_exclusion(*first_peer, true));
-  get_fabric().reset_streams(owner->get_name(), spare->get_name());
+  for (const Host* host : {spare, second_spare})
+    get_fabric().reset_streams(owner->get_name(), host->get_name());
   owner->get_process().crash();
   second_peer->get_process().crash();
   start_placement();
   ASSERT_TRUE(simulation->run_for(10s));
-  EXPECT_TRUE(run_command(Command::kForcedAttach, *spare));
+  for (Host* host : {owner, second_peer}) {
+    host->get_device().mark_damaged();
+    simulation->get_operator().remove_host(host->get_name());
+  }
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_TRUE(run_command(Command::kForcedAttach, *spare));
   EXPECT_TRUE(write_block(*spare));  // It must not reuse the sequence of the first write.
   check_recovery_after_healing();
 }

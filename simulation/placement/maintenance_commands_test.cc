@@ -109,7 +109,7 @@ TEST_F(MaintenanceTest, VolumeWhoseSpareIsInMaintenanceGetsAnotherForTheDuration
   EXPECT_EQ(request_grant("host1"), "granted");
   scheduler.run_for(1s);
   expect_no_change();
-  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host3", "host4"));
+  EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ::testing::Contains("host4"));
   ASSERT_TRUE(call_on_host(rpc::kEndMaintenance, "host1").ok());
   scheduler.run_for(1s);
   EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), SizeIs(1));

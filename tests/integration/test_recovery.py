@@ -9,7 +9,6 @@ from tests.support.disk_faults import enable_disk_faults, inject_disk_fault, wai
 from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import (BLOCK_BYTES, Guest, assert_fenced, create_filled_guest,
                                  is_command_complete, run_load, run_tool)
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -231,21 +230,41 @@ def roll_back_forced_attach(guest, new_hosts, save_etcd, restore_etcd):
     return uri
 
 
-@pytest.mark.cluster(nodes=4)
+def recover_with_returning_hosts(cluster, hosts):
+    with ThreadPoolExecutor() as executor:
+        restarts = [executor.submit(cluster.restart, host) for host in hosts]
+        for host in hosts:
+            wait_until_frozen(cluster, host)
+        cluster.run("metadata recover")
+        for restart in restarts:
+            restart.result()
+
+
+@pytest.mark.cluster(nodes=7)
 def test_rolled_back_data_directory_of_etcd_keeps_a_former_owner_fenced(cluster, tmp_path):
+    """L19: the fenced owner has etcd, a spare, and two free hosts."""
     guest = create_filled_guest(cluster, 4 * MIB)
-    roll_back_forced_attach(guest, guest.volume.get_remote_hosts(),
-                            lambda: copy_etcd_directory(cluster, tmp_path / "member"),
-                            lambda: restore_etcd_directory(cluster, tmp_path / "member"))
-    cookie = guest.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 0)
-    wait_until(lambda: "the metadata is frozen" in cluster.read_log("host0")
-               or is_command_complete(guest.handle, cookie), description="a freeze or the read")
-    with expect_bug("L19"):
-        assert "the metadata is frozen" in cluster.read_log("host0")
+    fenced_handle, fenced_uri = guest.handle, guest.uri
+    new_hosts = [*guest.volume.get_remote_hosts(), guest.volume.get_hosts_without_copy()[-1]]
+    uri = roll_back_forced_attach(guest, new_hosts,
+                                  lambda: copy_etcd_directory(cluster, tmp_path / "member"),
+                                  lambda: restore_etcd_directory(cluster, tmp_path / "member"))
+    cluster.restart("placement")
+    cookies = [fenced_handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 0),
+               fenced_handle.aio_pwrite(bytes(BLOCK_BYTES), MIB)]
+    wait_until(lambda: str(cluster.run("status")),
+               lambda status: f"remora host remove {new_hosts[0]}" in status, "the stall's cause")
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: any(is_command_complete(fenced_handle, cookie) for cookie in cookies),
+                   timeout_s=3)
+
+    recover_with_returning_hosts(cluster, new_hosts)
+    assert_fenced(fenced_handle, fenced_uri)
+    guest.connect(uri)
+    guest.check_content()
 
 
 def test_owner_serves_after_a_restart_of_etcd_with_two_members_lost(cluster):
-    """To the running hosts, this is identical to the previous test (L19)."""
     guest = create_filled_guest(cluster, 4 * MIB)
     guest.volume.wait_until_converged()
     cluster.kill("etcd", *guest.volume.get_remote_hosts())
@@ -265,13 +284,7 @@ def test_restored_snapshot_freezes_hosts_that_know_nothing_newer(cluster, tmp_pa
                                   lambda: restore_etcd_snapshot(cluster, path))
     wait_until_frozen(cluster, "host0")
     cluster.restart("placement")
-    with ThreadPoolExecutor() as executor:
-        restarts = [executor.submit(cluster.restart, host) for host in new_hosts]
-        for host in new_hosts:
-            wait_until_frozen(cluster, host)
-        cluster.run("metadata recover")
-        for restart in restarts:
-            restart.result()
+    recover_with_returning_hosts(cluster, new_hosts)
     assert_fenced(fenced_handle, fenced_uri)
     guest.connect(uri)
     guest.write()

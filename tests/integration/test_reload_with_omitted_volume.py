@@ -39,7 +39,7 @@ def assert_fence_and_maintenance_fail(cluster):
 
 
 @pytest.mark.parametrize("deletes_other_volume",
-                         [False, pytest.param(True, marks=pytest.mark.cluster(nodes=7))])
+                         [False, pytest.param(True, marks=pytest.mark.cluster(nodes=8))])
 def test_reload_keeps_the_guest_of_an_omitted_volume(cluster, deletes_other_volume):
     guest = create_guest_of_omitted_volume(cluster, "host0")
     if deletes_other_volume:

@@ -63,6 +63,7 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   for (const Addition& addition : members) {
     *record.add_members() = make_member(addition, ReplicaId(context.draw_id()));
   }
+  initialize_witnesses(record);
   return record;
 }
 

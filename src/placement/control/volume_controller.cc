@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "metadata/unproven_records.h"
@@ -42,20 +43,27 @@ int count_reachable_members(const proto::VolumeRecord& record, const HostTable& 
 // An awaited member may have the only copy of an acknowledged write, so no timeout ends the wait:
 // only the loss of its store, or the operator. A store that is missing, unresponsive or failed can
 // return.
-bool may_abandon_awaited_members(const VolumeLayout& layout,
-                                 const proto::OwnedVolumeReport& report) {
-  const auto count_awaited_hosts = [&](auto predicate) {
-    return layout.count_hosts([&](const MemberView& member) {
-      return std::ranges::count(report.awaited_replica_ids(), member.id.value()) != 0 &&
-             predicate(member);
-    });
-  };
-  const int host_count = count_awaited_hosts([](const MemberView&) { return true; });
-  const auto is_expected = [](const MemberView& member) {
+std::vector<uint64_t> list_abandoned_members(const VolumeLayout& layout,
+                                             const proto::OwnedVolumeReport* report) {
+  if (report == nullptr) return {};
+  const auto is_lost = [](const MemberView& member) {
     const HostView& host = *member.host;
-    return !host.has_lost(*member.entry) && (host.is_up || !host.is_declared_lost);
+    return host.has_lost(*member.entry) || (!host.is_up && host.is_declared_lost);
   };
-  return host_count > 0 && host_count < kCopyCount && count_awaited_hosts(is_expected) == 0;
+  const auto is_awaited = [&](const MemberView& member) {
+    return std::ranges::count(report->awaited_replica_ids(), member.id.value()) != 0;
+  };
+  const bool can_takeover_finish =
+      layout.count_hosts(is_awaited) < kCopyCount &&
+      std::ranges::all_of(layout.get_members() | std::views::filter(is_awaited), is_lost);
+  std::vector<uint64_t> ids;
+  for (const MemberView& member : layout.get_members() | std::views::filter(is_lost)) {
+    if ((can_takeover_finish && is_awaited(member)) ||
+        std::ranges::count(report->awaited_witness_ids(), member.id.value()) != 0) {
+      ids.push_back(member.id.value());
+    }
+  }
+  return ids;
 }
 
 const char* describe_removal(const MemberView& member) {
@@ -189,8 +197,8 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
     return {};
   if (condition_.is_stalled()) wait_reason_ = layout.describe_stall();
   if (!member_call_.is_ready(volume.revision)) return {};
-  if (report != nullptr && may_abandon_awaited_members(layout, *report)) {
-    abandon_awaited_members(volume, *report);
+  if (const auto ids = list_abandoned_members(layout, report); !ids.empty()) {
+    abandon_members(volume, ids);
     return {};
   }
   if (is_awaiting_restarts(context_, layout)) {
@@ -287,12 +295,12 @@ void VolumeController::change_members(const VersionedVolume& volume, const Volum
             request);
 }
 
-void VolumeController::abandon_awaited_members(const VersionedVolume& volume,
-                                               const proto::OwnedVolumeReport& report) {
+void VolumeController::abandon_members(const VersionedVolume& volume,
+                                       const std::vector<uint64_t>& replica_ids) {
   proto::ChangeMembersRequest request;
   request.set_volume_id(id_.value());
   request.set_record_revision(volume.revision);
-  *request.mutable_abandoned_replica_ids() = report.awaited_replica_ids();
+  request.mutable_abandoned_replica_ids()->Add(replica_ids.begin(), replica_ids.end());
   call_host(member_call_, volume.revision, metadata::get_owner(volume.record).host(),
             rpc::kChangeMembers, request);
 }

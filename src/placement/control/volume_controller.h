@@ -69,8 +69,7 @@ class VolumeController {
                  const proto::OwnedVolumeReport* report, bool may_start_copy);
   void register_copies(const VolumeLayout& layout);
   void change_members(const VersionedVolume& volume, const VolumeLayout& layout, const Plan& plan);
-  void abandon_awaited_members(const VersionedVolume& volume,
-                               const proto::OwnedVolumeReport& report);
+  void abandon_members(const VersionedVolume& volume, const std::vector<uint64_t>& replica_ids);
   void record_step(const VolumeLayout& layout, const Plan& plan);
   bool needs_internal_attachment(const proto::VolumeRecord& record, const Plan& plan);
   bool is_converged(const proto::VolumeRecord& record,

@@ -175,6 +175,12 @@ std::string VolumeLayout::describe_stall() const {
     if (member.is_writable) continue;
     reason += fmt::format("; {} {}", member.host->name, member.describe_outage());
   }
+  if (report_->awaited_witness_ids().empty()) return reason;
+  reason += "; too few members confirm that no later owner exists";
+  for (const MemberView& member : members_) {
+    if (std::ranges::count(report_->awaited_witness_ids(), member.id.value()) != 0)
+      reason += fmt::format("; {}: {}", member.host->name, describe_takeover_remedy(member));
+  }
   return reason;
 }
 

@@ -324,7 +324,11 @@ void EpochCloser::finish_handover(Instant deadline) {
   response.set_record_revision(writer_.get_volume().revision);
   response.set_release_sequence(release_->sequence.value());
   for (const auto& link : links_) {
-    if (!link->is_counted()) response.add_uncounted_replica_ids(link->address.replica_id.value());
+    const ReplicaId id = link->address.replica_id;
+    const bool is_recorded_as_excluded =
+        metadata::find_member(response.record(), id)->is_excluded();
+    if (link->is_suspended || link->member.is_excluded() != is_recorded_as_excluded)
+      response.add_uncounted_replica_ids(id.value());
   }
   on_handover_(std::move(response));
   listener_.handle_release_end(released_successor_);

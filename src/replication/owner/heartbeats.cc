@@ -24,7 +24,7 @@ bool Heartbeats::is_converged() const {
   return links_.select([](const MemberLink& link) {
     if (link.state == MemberLink::State::kFailed) return false;
     const auto& report = link.session.report;
-    return !report || report->is_unconfirmed ||
+    return !report || report->is_unconfirmed || link.is_becoming_witness() ||
            !(link.is_spare() ? report->is_empty() : link.session.is_complete);
   }) == 0;
 }
@@ -44,7 +44,7 @@ bool Heartbeats::lacks_direct_successor(const MemberLink& link) const {
 
 bool Heartbeats::is_direct_successor_stored() const {
   return !direct_successor_ || links_.has_quorum([this](const MemberLink& link) {
-    return !lacks_direct_successor(link) && (links_.get_unannounced_members() & link.bit) == 0;
+    return !lacks_direct_successor(link);
   });
 }
 
@@ -155,7 +155,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
   session.is_complete =
       request.has_fill() && request.role() != proto::ROLE_SPARE && !report.is_damaged &&
       report.get_complete_through() >= Sequence(request.fill().through_sequence());
-  link.is_reported_lost = false;  // The store may have been readmitted.
+  link.is_reported_lost = link.is_abandoned = false;  // The store may have been readmitted.
   link.is_nearly_full = report.is_nearly_full;
   link.append_window_bytes = report.append_window_bytes;
   session.report = std::move(report);

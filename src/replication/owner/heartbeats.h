@@ -42,7 +42,7 @@ class Heartbeats {
   Sequence get_complete_through() const;
   // Returns the highest trim that was sent to a spare, which may still receive it.
   Sequence get_highest_trim() const { return highest_trim_; }
-  // True if every reachable member is complete or trimmed, and confirmed.
+  // True if every reachable member is complete or trimmed, confirmed, and a witness.
   bool is_converged() const;
   // True if three hosts, or all that receive the stream, have stored a record of the opened epoch.
   bool is_opening_stored() const;

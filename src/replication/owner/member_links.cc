@@ -6,9 +6,7 @@
 
 namespace remora {
 
-MemberMask MemberLinks::update(const proto::VolumeRecord& record, Revision revision) {
-  // An epoch's first heartbeat, with its record, precedes its writes.
-  const Revision listing_revision = links_.empty() ? 0 : revision;
+MemberMask MemberLinks::update(const proto::VolumeRecord& record) {
   REMORA_CHECK_LE(record.members_size(), metadata::kMaxMembers);
   const MemberMask removed = select([&](const MemberLink& link) {
     return metadata::find_member(record, link.address.replica_id) == nullptr;
@@ -16,7 +14,7 @@ MemberMask MemberLinks::update(const proto::VolumeRecord& record, Revision revis
   std::erase_if(links_, [&](const auto& link) { return (link->bit & removed) != 0; });
   for (const proto::Member& member : record.members()) {
     if (MemberLink* link = find_link(ReplicaId(member.replica_id()))) {
-      if (link->member.is_excluded() && !member.is_excluded()) link->listing_revision = revision;
+      link->is_announced = !member.is_unannounced() || (link->is_announced && link->is_counted());
       link->member = member;
       continue;
     }
@@ -27,7 +25,7 @@ MemberMask MemberLinks::update(const proto::VolumeRecord& record, Revision revis
         .channel = host_.share_channel(member),
         .bit = static_cast<MemberMask>(1U << std::countr_one(used)),
         .is_local = member.host() == host_.host_name,
-        .listing_revision = listing_revision});
+        .is_announced = !member.is_unannounced()});
   }
   host_masks_.clear();
   for (const auto& link : links_) {
@@ -38,24 +36,7 @@ MemberMask MemberLinks::update(const proto::VolumeRecord& record, Revision revis
       return !domain.empty() && host_.directory.get_host(other.member.host()).domain() == domain;
     });
   }
-  unannounced_members_ = select([](const MemberLink& link) { return link.listing_revision != 0; });
   return removed;
-}
-
-bool MemberLinks::update_announcements() {
-  if (unannounced_members_ == 0) return false;
-  const Revision stored_revision = find_quorum_value(
-      Revision{0}, [](const MemberLink& link) { return link.session.stored_revision; });
-  const MemberMask previous = unannounced_members_;
-  for (const auto& link : links_) {
-    const MemberMask witnesses = ~previous & select([&](const MemberLink& other) {
-      return other.session.stored_revision >= link->listing_revision;
-    });
-    if (link->listing_revision > stored_revision || witnesses == 0) continue;
-    link->listing_revision = 0;
-    unannounced_members_ &= ~link->bit;
-  }
-  return unannounced_members_ != previous;
 }
 
 MemberLink* MemberLinks::find_link(ReplicaId id) const {
@@ -73,15 +54,19 @@ bool MemberLinks::is_within_append_window(uint64_t uncommitted_bytes) const {
   });
 }
 
+int MemberLinks::count_hosts(MemberMask mask) const {
+  int host_count = 0;
+  for (const MemberMask host_mask : host_masks_) {
+    host_count += (mask & host_mask) != 0 ? 1 : 0;
+    mask &= ~host_mask;
+  }
+  return host_count;
+}
+
 bool MemberLinks::has_quorum(MemberMask mask) const {
   if (std::popcount(mask) < kCopyCount) return false;
-  int host_count = 0;
-  for (size_t index = 0; index < links_.size(); ++index) {
-    if ((mask & links_[index]->bit) == 0 || !links_[index]->is_counted()) continue;
-    ++host_count;
-    mask &= ~host_masks_[index];
-  }
-  return host_count >= kCopyCount;
+  mask &= select([](const MemberLink& link) { return link.is_counted() && link.is_announced; });
+  return count_hosts(mask) >= kCopyCount;
 }
 
 }  // namespace remora

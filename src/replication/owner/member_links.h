@@ -11,6 +11,7 @@
 #include "replication/protocol/latency_meter.h"
 #include "replication/protocol/wire.h"
 #include "replication/record/replica_report.h"
+#include "replication/record/witnesses.h"
 
 namespace remora {
 
@@ -52,6 +53,9 @@ struct MemberLink {
   bool is_full() const { return member.role() == proto::ROLE_FULL; }
   bool is_streaming_copy() const { return is_streaming() && !is_spare(); }
   bool is_counted() const { return !is_suspended && !member.is_excluded(); }
+  bool is_becoming_witness() const {
+    return state != State::kFailed && is_witness_candidate(member);
+  }
   bool is_accepting_writes() const { return state != State::kFailed && !is_nearly_full; }
 
   proto::Member member;
@@ -61,12 +65,13 @@ struct MemberLink {
   MemberMask domain_members = 0;  // Those in its failure domain.
   bool is_local = false;
   bool is_suspended = false;  // A swap that removes or excludes the member may be applied.
-  // Of the record that added the member, or ended its exclusion. Zero once it is announced.
-  Revision listing_revision = 0;
+  // A quorum of witnesses has stored its addition, or the end of its exclusion.
+  bool is_announced = false;
   bool is_nearly_full = false;
   // See StoreUsage. The initial value applies between a handover and the first report.
   uint64_t append_window_bytes = 256 * kKiB;
   bool is_reported_lost = false;  // Its host has answered that it has lost the store.
+  bool is_abandoned = false;      // Its store or host is lost, according to the placement service.
   State state = State::kNew;
   Instant failure_time{};                // When the state last became kFailed.
   Instant lease_start = Instant::min();  // When the last heartbeat that it accepted was sent.
@@ -82,12 +87,7 @@ class MemberLinks {
   explicit MemberLinks(HostContext& host) : host_(host) {}
 
   // Adds, changes and removes links. Returns the removed ones, whose bits later calls may reuse.
-  MemberMask update(const proto::VolumeRecord& record, Revision revision);
-  // Call after every report. Returns whether get_unannounced_members() has changed.
-  bool update_announcements();
-  // The members whose listing fewer than three hosts, or no earlier member, have stored. A record
-  // that is rebuilt from the replicas could omit them, so no commit may depend on them.
-  MemberMask get_unannounced_members() const { return unannounced_members_; }
+  MemberMask update(const proto::VolumeRecord& record);
   MemberLink* find_link(ReplicaId id) const;
   // Returns whether three hosts keep space for more than `uncommitted_bytes`. Nearly full members
   // count only if the others are no quorum.
@@ -105,8 +105,9 @@ class MemberLinks {
     return mask;
   }
 
-  // Returns whether the counted members of `mask` are on at least kCopyCount hosts. A host can
-  // have two members, one of them on a store that it has lost, or that had failed.
+  // A host can have two members, one of them on a store that it has lost, or that had failed.
+  int count_hosts(MemberMask mask) const;
+  // Returns whether the counted and announced members of `mask` are on at least kCopyCount hosts.
   bool has_quorum(MemberMask mask) const;
   template <std::predicate<const MemberLink&> Predicate>
   bool has_quorum(Predicate predicate) const {
@@ -129,7 +130,6 @@ class MemberLinks {
 
  private:
   HostContext& host_;
-  MemberMask unannounced_members_ = 0;
   std::vector<std::unique_ptr<MemberLink>> links_;
   // For the link at each index, the bits of all links on its host.
   std::vector<MemberMask> host_masks_;

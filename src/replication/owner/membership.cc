@@ -1,6 +1,7 @@
 #include "replication/owner/membership.h"
 
 #include "replication/record/record_changes.h"
+#include "replication/record/witnesses.h"
 
 namespace remora {
 namespace {
@@ -32,6 +33,9 @@ absl::Status Membership::check_request(const proto::ChangeMembersRequest& reques
   const MemberLink* removed = links_.find_link(id);
   if (removed == nullptr)
     return absl::NotFoundError(fmt::format("replica {:016x} is not a member", id));
+  const MemberMask candidates = links_.select(std::mem_fn(&MemberLink::is_becoming_witness));
+  if ((candidates & ~removed->bit) != 0)
+    return absl::FailedPreconditionError("a new member is not a witness yet");
   const bool has_other_copies = links_.has_quorum([&](const MemberLink& link) {
     return &link != removed && link.is_full() &&
            (link.session.is_complete || counts_partial_copies(request, *removed));
@@ -111,6 +115,18 @@ void Membership::advance_removal() {
       },
       [this](const absl::Status& status) {
         if (!absl::IsAborted(status) || writer_.is_superseded()) return finish_removal(status);
+        withdraw_removal();
+      });
+}
+
+void Membership::withdraw_removal() {
+  writer_.submit_change(
+      [id = removal_->id](proto::VolumeRecord& record) {
+        revoke_announcement(record, id);
+        return absl::OkStatus();
+      },
+      [this](const absl::Status& status) {
+        if (!status.ok()) return finish_removal(status);
         removal_->is_swap_submitted = false;
         finish_removal(
             absl::FailedPreconditionError("the removal expired while it waited for etcd"));

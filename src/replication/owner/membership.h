@@ -40,6 +40,7 @@ class Membership {
   void probe_before_removal(const proto::ChangeMembersRequest& request, StatusCallback done);
   void start_removal(const proto::ChangeMembersRequest& request, StatusCallback done);
   void advance_removal();
+  void withdraw_removal();
   void finish_removal(const absl::Status& status);
   MemberMask find_promotable_members() const;
   bool can_prune_ends() const;

@@ -2,7 +2,6 @@
 #include "replication/owner/membership.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -108,7 +107,7 @@ class PartialRemovalTest : public testing::Test,
       members.emplace_back(fabric, member.host());
     for (const int index : {0, 1}) members[index].add_coverage(1, kCommitPoint);
     for (const int index : {kRemoved, kPartial}) members[index].add_coverage(1, 50);
-    links.update(volume.record, volume.revision);
+    links.update(volume.record);
     stream.start(Epoch(1), Sequence(kCommitPoint));
     stream.publish_commits();
   }
@@ -127,6 +126,7 @@ class PartialRemovalTest : public testing::Test,
       member.set_host(fmt::format("member{}", index));
       member.set_role(index == kSpare ? proto::ROLE_SPARE : proto::ROLE_FULL);
     }
+    initialize_witnesses(record);
     EXPECT_TRUE(etcd.execute(metadata::make_volume_transaction({}, &record)).ok());
     return *metadata::decode_versioned<proto::VolumeRecord>(
         etcd.read(metadata::get_volume_key(VolumeId(1))));
@@ -217,7 +217,7 @@ TEST_F(PartialRemovalTest, FailedMemberIsNotExcludedWhileEtcdRefusesWrites) {
 }
 
 // G69: the owner cannot tell this swap from one that etcd has applied.
-TEST_F(PartialRemovalTest, MemberCountsAgainIfEtcdFailsBetweenProbeAndSwap) {
+TEST_F(PartialRemovalTest, QuorumSurvivesAnotherFailureIfEtcdFailsBetweenProbeAndSwap) {
   members[kSpare].add_coverage(51, kCommitPoint);
   std::optional<absl::Status> result;
   start_removal(/*counts_partial_copies=*/true, kRemoved, result);
@@ -226,7 +226,9 @@ TEST_F(PartialRemovalTest, MemberCountsAgainIfEtcdFailsBetweenProbeAndSwap) {
   scheduler.run_for(60s);
   ASSERT_EQ(etcd.read(metadata::get_volume_key(VolumeId(1))).revision, volume.revision);
   const MemberLink& link = *links.find_link(ReplicaId(kRemoved + 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(link.is_counted()) << "G69", "G69");
+  EXPECT_FALSE(link.is_counted());
+  for (const auto& failed : links)
+    EXPECT_TRUE(links.has_quorum(static_cast<MemberMask>(~failed->bit)));
 
   etcd.set_available(true);
   scheduler.run_for(60s);

@@ -70,6 +70,7 @@ void Owner::start_takeover(const Claim& claim, const CommandContext& command) {
                                      record.owner_process_id() != 0 &&
                                      record.owner_process_id() == host_.process_ids.exited;
         record.set_owner_process_id(host_.process_ids.current);
+        record.set_claim_id(host_.loop.draw_random());
         return claim_epoch(record, attachment_, claim.kind, claim.fence);
       },
       [this](const absl::Status& status) { status.ok() ? start_seal() : end_epoch(status); });
@@ -80,7 +81,8 @@ void Owner::start_seal() {
   spdlog::info("volume {}: claimed epoch {}", record_.name(), epoch);
   writer_.require_epoch(epoch);
   stream_.start(epoch, Sequence());
-  takeover_.emplace(host_, record_, links_, stream_, [this] { record_end_if_finished(); });
+  takeover_.emplace(host_, record_, links_, witnesses_, stream_,
+                    [this] { record_end_if_finished(); });
   set_phase(Phase::kTakingOver);
   adopt_record();
 }
@@ -124,10 +126,21 @@ void Owner::open_epoch() {
   lease_expiry_timer_.start(std::max(wait, Duration::zero()), [this] { start_serving_if_ready(); });
 }
 
+// The adopted writes may depend on a member that was announced with the claim, which no recovery
+// takes its members from.
+bool Owner::is_opening_witnessed() const {
+  const MemberMask new_members = links_.select(
+      [](const MemberLink& link) { return link.is_announced && link.member.is_unannounced(); });
+  return (new_members == 0 && !witnesses_.is_quorum_required()) ||
+         witnesses_.has_quorum(
+             [](const MemberLink& link) { return link.session.has_applied_ends; });
+}
+
 // If etcd is lost, the members must know every epoch that has served, and where the last one ended.
 void Owner::start_serving_if_ready() {
   if (phase_ == Phase::kOpening && !lease_expiry_timer_.is_running() &&
-      heartbeats_.is_opening_stored() && heartbeats_.is_direct_successor_stored()) {
+      heartbeats_.is_opening_stored() && is_opening_witnessed() &&
+      heartbeats_.is_direct_successor_stored()) {
     if (!record_.unfenced_hosts().empty()) {
       writer_.submit_change(
           [](proto::VolumeRecord& record) {
@@ -148,7 +161,7 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
   record_handover(record_, release_sequence);
   if (release.has_direct_successor()) heartbeats_.set_direct_successor(successor);
   const Epoch epoch(record_.epoch());
-  links_.update(record_, record_revision_);
+  links_.update(record_);
   for (const uint64_t id : release.uncounted_replica_ids()) {
     if (MemberLink* link = links_.find_link(ReplicaId(id))) link->is_suspended = true;
   }
@@ -163,6 +176,9 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
         *record.mutable_successor() = successor;
         record.set_owner_process_id(host_.process_ids.current);
         record_handover(record, release_sequence);
+        for (const auto& link : links_) {
+          if (link->is_suspended) revoke_announcement(record, link->address.replica_id);
+        }
         return absl::OkStatus();
       },
       [this, epoch](const absl::Status& status) {
@@ -191,7 +207,7 @@ void Owner::handle_record_change() {
 void Owner::adopt_record() {
   record_ = writer_.get_volume().record;
   record_revision_ = writer_.get_volume().revision;
-  const MemberMask removed_members = links_.update(record_, record_revision_);
+  const MemberMask removed_members = links_.update(record_);
   stream_.forget_members(removed_members);
   if (reads_) reads_->forget_members(removed_members);
   stream_.handle_link_change();
@@ -262,11 +278,12 @@ void Owner::handle_commit(Instant issue_time) {
 }
 
 void Owner::handle_report() {
+  if (announcer_.announce_members()) stream_.handle_link_change();
   lease_.extend(links_.find_quorum_value(Instant::min(),
                                          [](const MemberLink& link) { return link.lease_start; }));
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
   start_serving_if_ready();
-  if (links_.update_announcements()) stream_.handle_link_change();
+  if (is_serving()) announcer_.record_witnesses();
   if (is_sealed() && phase_ != Phase::kEnded) exclusion_.include_returned_members();
   if (phase_ == Phase::kOpening || is_serving()) {
     exclusion_.exclude_failed_members();
@@ -326,14 +343,15 @@ void Owner::send_heartbeats() {
 
 void Owner::renew_lease_from_etcd() {
   if (std::exchange(is_reading_record_, true)) return;
-  metadata::read_volume(host_.key_values, VolumeId(record_.id()),
-                        lifetime_.guard([this, send_time = host_.loop.get_time()](
-                                            absl::StatusOr<metadata::VersionedVolume> volume) {
-                          is_reading_record_ = false;
-                          if (volume.ok() && Epoch(volume->record.epoch()) == get_epoch()) {
-                            lease_.extend(send_time);
-                          }
-                        }));
+  auto extend_lease = [this, send_time = host_.loop.get_time()](const auto& volume) {
+    is_reading_record_ = false;
+    if (!volume.ok() || Epoch(volume->record.epoch()) != get_epoch()) return;
+    // etcd may have been rolled back.
+    lease_.extend(witnesses_.is_quorum_required()
+                      ? std::min(send_time, witnesses_.find_lease_start())
+                      : send_time);
+  };
+  metadata::read_volume(host_.key_values, VolumeId(record_.id()), lifetime_.guard(extend_lease));
 }
 
 // New members cannot help a seal, which needs the replies of those that may hold the data. If they
@@ -342,12 +360,17 @@ bool Owner::is_sealed() const {
   return phase_ != Phase::kClaiming && (!takeover_ || takeover_->is_copying());
 }
 
+void Owner::abandon_members(const proto::ChangeMembersRequest& request) {
+  for (const uint64_t id : request.abandoned_replica_ids()) {
+    MemberLink* link = links_.find_link(ReplicaId(id));
+    if (link != nullptr && link->state == MemberLink::State::kFailed) link->is_abandoned = true;
+  }
+  if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
+}
+
 void Owner::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {
   if (!request.abandoned_replica_ids().empty()) {
-    for (const uint64_t id : request.abandoned_replica_ids()) {
-      if (phase_ != Phase::kTakingOver || request.record_revision() != get_record_revision()) break;
-      takeover_->abandon_member(ReplicaId(id));
-    }
+    if (request.record_revision() == get_record_revision()) abandon_members(request);
     return done(absl::OkStatus());
   }
   if (!is_sealed() || phase_ == Phase::kEnded ||
@@ -377,7 +400,16 @@ void Owner::release_lease(StatusCallback done) {
 
 void Owner::await_record(StatusCallback done) { writer_.await_changes(std::move(done)); }
 
+MemberMask Owner::find_awaited_witnesses() const {
+  if (!is_sealed()) return witnesses_.find_awaited_witnesses(/*is_sealing=*/true);
+  const bool can_commit = is_serving() && links_.has_quorum(std::mem_fn(&MemberLink::is_streaming));
+  const bool needs_quorum = witnesses_.is_quorum_required() ||
+                            links_.select(std::mem_fn(&MemberLink::is_becoming_witness)) != 0;
+  return !can_commit && needs_quorum ? witnesses_.find_awaited_witnesses(/*is_sealing=*/false) : 0;
+}
+
 proto::OwnedVolumeReport Owner::make_report() const {
+  const MemberMask awaited_witnesses = find_awaited_witnesses();
   proto::OwnedVolumeReport report;
   report.set_volume_id(record_.id());
   report.set_epoch(get_epoch().value());
@@ -389,10 +421,11 @@ proto::OwnedVolumeReport Owner::make_report() const {
     if (phase_ == Phase::kTakingOver && takeover_->is_awaited(*link)) {
       report.add_awaited_replica_ids(member.replica_id());
     }
+    if ((link->bit & awaited_witnesses) != 0) report.add_awaited_witness_ids(member.replica_id());
   }
-  report.set_is_stalled(is_sealed() && !links_.has_quorum([](const MemberLink& link) {
-    return link.is_accepting_writes();
-  }));
+  report.set_is_stalled(
+      (awaited_witnesses != 0 && report.awaited_replica_ids().empty()) ||
+      (is_sealed() && !links_.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes))));
   report.set_is_converged(is_serving() && heartbeats_.is_converged());
   if (reads_) *report.mutable_read_counts() = reads_->get_counts();
   return report;

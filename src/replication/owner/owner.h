@@ -4,6 +4,7 @@
 
 #include "replication/owner/epoch_closer.h"
 #include "replication/owner/heartbeat_barrier.h"
+#include "replication/owner/member_announcer.h"
 #include "replication/owner/member_exclusion.h"
 #include "replication/owner/membership.h"
 #include "replication/owner/read_router.h"
@@ -104,6 +105,9 @@ class Owner final : public BlockReader,
   void handle_release_end(const proto::Successor& successor) override;
 
   bool is_sealed() const;
+  bool is_opening_witnessed() const;
+  MemberMask find_awaited_witnesses() const;
+  void abandon_members(const proto::ChangeMembersRequest& request);
   void handle_record_change();
   void adopt_record();
   void start_seal();
@@ -127,6 +131,8 @@ class Owner final : public BlockReader,
   Revision record_revision_;
   RecordWriter writer_;
   MemberLinks links_;
+  WitnessQuorum witnesses_{host_, record_, links_};
+  MemberAnnouncer announcer_{writer_, record_revision_, links_, witnesses_};
   FairShare share_;
   WriteStream stream_;
   ReadHeat heat_;

@@ -5,6 +5,7 @@
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "metadata/read_transaction.h"
+#include "replication/record/witnesses.h"
 
 namespace remora {
 
@@ -52,6 +53,7 @@ void RecordWriter::start_change() {
   }
   if (requests_.front().lacks_token) return finish_change(make_missing_token_error());
   REMORA_CHECK_LE(volume_.record.epoch(), proposed_.epoch());
+  update_witnesses(volume_.record, proposed_);
   proposed_.set_swap_token(host_.loop.draw_random());
   send_swap();
 }

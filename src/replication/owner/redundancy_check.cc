@@ -3,8 +3,8 @@
 namespace remora {
 
 bool RedundancyCheck::is_reporting(const MemberLink& link) const {
-  return link.is_counted() && (links_.get_unannounced_members() & link.bit) == 0 &&
-         link.session.report && link.session.report_round >= bounds_.round;
+  return link.is_counted() && link.is_announced && link.session.report &&
+         link.session.report_round >= bounds_.round;
 }
 
 // The report shows that the member has applied the commit point, and refuses earlier epochs' trims.

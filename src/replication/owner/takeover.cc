@@ -18,10 +18,12 @@ constexpr Duration kFetchTimeout = 5s;
 }  // namespace
 
 Takeover::Takeover(HostContext& host, const proto::VolumeRecord& record, const MemberLinks& links,
-                   WriteStream& stream, Callback<void()> on_copy_start)
+                   const WitnessQuorum& witnesses, WriteStream& stream,
+                   Callback<void()> on_copy_start)
     : host_(host),
       record_(record),
       links_(links),
+      witnesses_(witnesses),
       stream_(stream),
       on_copy_start_(std::move(on_copy_start)),
       timer_(host.loop) {}
@@ -57,8 +59,8 @@ bool Takeover::has_enough_replies() const {
     counted_hosts.insert(link->member.host());
     if (is_missing(*link)) {
       missing_hosts.insert(link->member.host());
-      can_missing_member_reply |= !is_store_lost(*link) && !ignored_members_.contains(id) &&
-                                  !abandoned_members_.contains(id);
+      can_missing_member_reply |=
+          !is_store_lost(*link) && !ignored_members_.contains(id) && !link->is_abandoned;
     } else {
       if (!link->session.report->is_intact) ++suspect_count;
       has_confirmed_reply |= !link->session.report->is_unconfirmed;
@@ -73,18 +75,13 @@ bool Takeover::has_enough_replies() const {
   return std::ssize(missing_hosts) + (can_missing_member_reply ? suspect_count : 0) < missing_limit;
 }
 
-void Takeover::abandon_member(ReplicaId id) {
-  abandoned_members_.insert(id);
-  advance_seal();
-}
-
 bool Takeover::is_awaited(const MemberLink& link) const {
   return !end_ && link.state != MemberLink::State::kNew && is_missing(link) &&
          !has_enough_replies();
 }
 
 void Takeover::advance_seal() {
-  if (end_ || !has_enough_replies()) return;
+  if (end_ || !has_enough_replies() || !witnesses_.is_sealed()) return;
   if (!seal_time_) {
     seal_time_ = host_.loop.get_time();
     timer_.start(kStragglerTimeout, [this] { advance_seal(); });

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "replication/owner/witness_quorum.h"
 #include "replication/owner/write_stream.h"
 #include "replication/record/stream_end.h"
 
@@ -15,13 +16,10 @@ class Takeover {
  public:
   // `on_copy_start` runs when is_copying() becomes true.
   Takeover(HostContext& host, const proto::VolumeRecord& record, const MemberLinks& links,
-           WriteStream& stream, Callback<void()> on_copy_start);
+           const WitnessQuorum& witnesses, WriteStream& stream, Callback<void()> on_copy_start);
 
-  // Call after every report and link failure.
+  // Call after every report, link failure and abandonment of a member.
   void advance_seal();
-  // Stops expecting a reply from a member whose store is lost, or whose host the operator has
-  // declared lost.
-  void abandon_member(ReplicaId id);
   // True if the member has failed to answer, and the seal lacks replies.
   bool is_awaited(const MemberLink& link) const;
 
@@ -50,13 +48,13 @@ class Takeover {
   HostContext& host_;
   const proto::VolumeRecord& record_;
   const MemberLinks& links_;
+  const WitnessQuorum& witnesses_;
   WriteStream& stream_;
   Callback<void()> on_copy_start_;
 
   std::optional<Instant> seal_time_;
   // Members with a damaged tail. They count as not having replied.
   std::set<ReplicaId> ignored_members_;
-  std::set<ReplicaId> abandoned_members_;
   Timer timer_;
   std::optional<StreamEnd> end_;
   std::map<StreamEnd::TailRecord, FetchedRecord> fetched_records_;  // By all attempts.

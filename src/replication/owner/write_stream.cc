@@ -112,8 +112,7 @@ void WriteStream::handle_link_change() {
 // A late or unannounced spare keeps receiving, but another one is selected beside it.
 MemberMask WriteStream::select_spares() const {
   if (!is_member_missing_ && late_members_ == 0) return 0;
-  const MemberMask unreliable = late_members_ | links_.get_unannounced_members();
-  MemberMask quorum = ~unreliable & links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
+  MemberMask quorum = ~late_members_ & links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
   MemberMask spares = 0;
   for (const bool may_share_domain : {false, true}) {
     for (const auto& link : links_) {
@@ -124,7 +123,7 @@ MemberMask WriteStream::select_spares() const {
       if (link->is_nearly_full && links_.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)))
         continue;
       spares |= link->bit;
-      quorum |= link->bit & ~unreliable;
+      quorum |= link->bit & ~late_members_;
     }
   }
   return spares;
@@ -211,8 +210,7 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
 void WriteStream::advance_commit_point() {
   std::optional<Instant> issue_time;
   while (commit_point_ < get_last_sequence() &&
-         links_.has_quorum(static_cast<MemberMask>(get_entry(commit_point_ + 1).acknowledged &
-                                                   ~links_.get_unannounced_members()))) {
+         links_.has_quorum(get_entry(commit_point_ + 1).acknowledged)) {
     const Entry& entry = get_entry(++commit_point_);
     uncommitted_bytes_ -= get_cost_bytes(entry.record.header);
     issue_time = entry.issue_time;

@@ -76,7 +76,7 @@ class WriteStreamTest : public testing::Test, private WriteStream::Listener {
   }
 
   void start_stream() {
-    links.update(record, 1);
+    links.update(record);
     stream.start(Epoch(1), Sequence());
     for (const auto& link : links) stream.start_link(*link);
     stream.handle_link_change();

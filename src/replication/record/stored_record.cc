@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "metadata/generation.h"
 #include "replication/record/ownership_state.h"
 
 namespace remora {
@@ -20,6 +21,20 @@ void keep_latest_claim(const proto::VolumeRecord& record, proto::VersionedRecord
       record.epoch() > std::max(merged.record().epoch(), merged.claim().epoch())) {
     *merged.mutable_claim() = record;
   }
+}
+
+// Only a rollback of etcd lets two claims get the same epoch.
+bool is_competing_claim(const proto::VolumeRecord& record, const proto::VolumeRecord& stored) {
+  return record.epoch() == stored.epoch() && record.claim_id() != stored.claim_id();
+}
+
+// A claim is made from etcd's latest record, whereas a serving owner may lack a swap. A recovery
+// may drop a member that never counted, so versions compare only within a generation.
+bool lacks_membership_change(const proto::VolumeRecord& record, const proto::VolumeRecord& stored) {
+  return has_running_takeover(record) &&
+         record.membership_version() < stored.membership_version() &&
+         metadata::get_generation(Epoch(record.epoch())) ==
+             metadata::get_generation(Epoch(stored.epoch()));
 }
 
 // Returns whether `stored` has changed.
@@ -47,6 +62,10 @@ Epoch get_last_writable_epoch(const proto::VolumeRecord& record) {
 }
 
 bool is_outdated_record(const proto::VolumeRecord& record, const proto::VersionedRecord& stored) {
+  if (is_competing_claim(record, stored.record()) || is_competing_claim(record, stored.claim()) ||
+      lacks_membership_change(record, stored.record())) {
+    return true;
+  }
   const uint64_t opened_epoch = stored.record().opened_epoch();
   // A takeover learns of a direct handover from the members' reports.
   const bool is_unrecorded_handover = opened_epoch == record.opened_epoch() + 1 &&

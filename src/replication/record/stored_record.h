@@ -12,7 +12,8 @@ bool is_newer_record(const proto::VersionedRecord& first, const proto::Versioned
 
 // Returns the highest epoch in which records can exist, as far as `record` knows.
 Epoch get_last_writable_epoch(const proto::VolumeRecord& record);
-// True if `stored` shows an opened epoch that a takeover from `record` would miss.
+// True if `stored` shows an opened epoch or a member that a takeover from `record` would miss, or
+// another claim of the same epoch.
 bool is_outdated_record(const proto::VolumeRecord& record, const proto::VersionedRecord& stored);
 
 // True if a replica with `stored` knows of a commit beyond the end that `record` has for its epoch.

@@ -1,8 +1,9 @@
 #include "replication/record/witnesses.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "base/types.h"
+#include "metadata/volume_records.h"
 
 namespace remora {
 namespace {
@@ -24,9 +25,9 @@ int count_witness_hosts(const proto::VolumeRecord& record) {
   return count_hosts(record, &proto::Member::is_witness);
 }
 
-// A majority, and at most three.
-int compute_quorum(const proto::VolumeRecord& record) {
-  return std::min((count_witness_hosts(record) / 2) + 1, kCopyCount);
+void mark_unannounced(proto::VolumeRecord& record, proto::Member& member) {
+  member.set_is_unannounced(true);
+  record.set_membership_version(record.membership_version() + 1);
 }
 
 }  // namespace
@@ -36,13 +37,26 @@ bool is_possible_witness(const proto::VolumeRecord& record, const proto::Member&
 }
 
 bool is_record_proven(const proto::VolumeRecord& record, MemberPredicate is_seen) {
-  return count_hosts(record, [&](const proto::Member& member) {
-           return is_possible_witness(record, member) && !is_seen(member);
-         }) < compute_quorum(record);
+  const int unseen_host_count = count_hosts(record, [&](const proto::Member& member) {
+    return is_possible_witness(record, member) && !is_seen(member);
+  });
+  return std::cmp_less(unseen_host_count, compute_witness_quorum(record));
 }
 
 bool has_all_witnesses(const proto::VolumeRecord& record) {
   return count_witness_hosts(record) >= kWitnessHostCount;
+}
+
+bool is_surplus_witness(const proto::VolumeRecord& record, const proto::Member& member) {
+  if (!member.is_witness() || !member.is_excluded()) return false;
+  // Of several excluded witnesses, those with the highest ids stay.
+  const auto is_remaining = [&](const proto::Member& other) {
+    return other.is_witness() && (!other.is_excluded() || other.replica_id() > member.replica_id());
+  };
+  return count_hosts(record, is_remaining) >= kWitnessHostCount ||
+         std::ranges::any_of(record.members(), [&](const proto::Member& other) {
+           return other.host() == member.host() && is_remaining(other);
+         });
 }
 
 void initialize_witnesses(proto::VolumeRecord& record) {
@@ -51,7 +65,45 @@ void initialize_witnesses(proto::VolumeRecord& record) {
     member.set_is_witness(true);
     member.set_is_unannounced(false);
   }
-  record.set_witness_quorum(compute_quorum(record));
+  record.set_witness_quorum(compute_witness_quorum(record));
+}
+
+void update_witnesses(const proto::VolumeRecord& previous, proto::VolumeRecord& next) {
+  initialize_witnesses(next);
+  for (proto::Member& member : *next.mutable_members()) {
+    const proto::Member* before = metadata::find_member(previous, ReplicaId(member.replica_id()));
+    if (before == nullptr || is_surplus_witness(previous, *before)) member.set_is_witness(false);
+    if (before == nullptr || (before->is_excluded() && !member.is_excluded()))
+      mark_unannounced(next, member);
+  }
+}
+
+void revoke_announcement(proto::VolumeRecord& record, ReplicaId id) {
+  for (proto::Member& member : *record.mutable_members()) {
+    if (ReplicaId(member.replica_id()) != id) continue;
+    member.set_is_witness(false);
+    mark_unannounced(record, member);
+  }
+}
+
+bool is_witness_candidate(const proto::Member& member) {
+  return !member.is_excluded() && (member.is_unannounced() || !member.is_witness());
+}
+
+void record_announcements(proto::VolumeRecord& record, MemberPredicate is_announced) {
+  // Three of five witnesses need not intersect a quorum of the previous three.
+  const bool admits_only_one = count_witness_hosts(record) <= kCopyCount;
+  for (proto::Member& member : *record.mutable_members()) {
+    if (!is_witness_candidate(member) || !is_announced(member)) continue;
+    member.set_is_unannounced(false);
+    member.set_is_witness(true);
+    if (admits_only_one) break;
+  }
+  record.set_witness_quorum(std::max(record.witness_quorum(), compute_witness_quorum(record)));
+}
+
+uint32_t compute_witness_quorum(const proto::VolumeRecord& record) {
+  return std::min((count_witness_hosts(record) / 2) + 1, kCopyCount);
 }
 
 }  // namespace remora

@@ -7,6 +7,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/types.h"
 #include "proto/records.pb.h"
 
 namespace remora {
@@ -27,7 +28,29 @@ bool is_record_proven(const proto::VolumeRecord& record, MemberPredicate is_seen
 // write without a quorum of them.
 bool has_all_witnesses(const proto::VolumeRecord& record);
 
+// True for an excluded witness that enough others replace. It votes no more, and the next swap
+// dismisses it. An owner that misses that swap therefore uses no witness that a takeover ignores.
+bool is_surplus_witness(const proto::VolumeRecord& record, const proto::Member& member);
+
 // Makes every member a witness, unless the record has one.
 void initialize_witnesses(proto::VolumeRecord& record);
+
+// Completes each swap from `previous` to `next`: dismisses the surplus witnesses, and marks the
+// added and included members as unannounced.
+void update_witnesses(const proto::VolumeRecord& previous, proto::VolumeRecord& next);
+
+// For a member whose removal was sent to etcd but is not in `record`. A takeover may have seen the
+// removal before a rollback of etcd, so the member must be announced like a new one.
+void revoke_announcement(proto::VolumeRecord& record, ReplicaId id);
+
+// True if `member` is not excluded, and the record has yet to list it as an announced witness.
+bool is_witness_candidate(const proto::Member& member);
+
+// Makes witnesses of the candidates for which `is_announced` holds.
+void record_announcements(proto::VolumeRecord& record, MemberPredicate is_announced);
+
+// Returns a majority of the witness hosts, and at most three. The record's `witness_quorum` is
+// never lower, and falls to it only once that many hosts have stored the record.
+uint32_t compute_witness_quorum(const proto::VolumeRecord& record);
 
 }  // namespace remora

@@ -1,0 +1,46 @@
+#include "simulation/checkers/witness_checker.h"
+
+#include "replication/record/witnesses.h"
+
+namespace remora::sim {
+
+void WitnessChecker::handle_record_change(const metadata::VersionedVolume& volume,
+                                          bool is_rebuilt) {
+  if (is_rebuilt) {
+    provable_records_.clear();
+    stored_revisions_.clear();
+  }
+  provable_records_.push_back(volume);
+}
+
+void WitnessChecker::observe_stored_record(ReplicaId replica, Revision revision) {
+  stored_revisions_[replica] = std::max(stored_revisions_[replica], revision);
+}
+
+bool WitnessChecker::is_provable(const metadata::VersionedVolume& volume) {
+  return is_record_proven(volume.record, [&](const proto::Member& member) {
+    return stored_revisions_[ReplicaId(member.replica_id())] <= volume.revision &&
+           !environment_.damaged_hosts.contains(member.host());
+  });
+}
+
+void WitnessChecker::acknowledge_write(const std::set<ReplicaId>& holders) {
+  provable_records_.remove_if([this](const auto& volume) { return !is_provable(volume); });
+  for (const auto& [record, revision] : provable_records_) {
+    std::set<std::string_view> hosts;
+    for (const proto::Member& member : record.members()) {
+      if (!member.is_excluded() && holders.contains(ReplicaId(member.replica_id())))
+        hosts.insert(member.host());
+    }
+    // A later exclusion or removal leaves fewer, but the latest membership has counted three.
+    if (hosts.size() >= kCopyCount ||
+        record.membership_version() == provable_records_.back().record.membership_version()) {
+      continue;
+    }
+    environment_.report_violation(
+        "write depends on a member that a proven record lacks: volume={} membership_version={}",
+        record.name(), record.membership_version());
+  }
+}
+
+}  // namespace remora::sim

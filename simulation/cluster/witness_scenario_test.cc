@@ -1,0 +1,161 @@
+// What a volume's witnesses prevent, and what they permit, when etcd cannot be trusted.
+#include "replication/record/ownership_state.h"
+#include "replication/record/witnesses.h"
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class WitnessScenarioTest : public IdleClusterFixture {
+ protected:
+  const proto::Member& get_member(const Host& host) {
+    return *std::ranges::find(volume->record.members(), host.get_name(), &proto::Member::host);
+  }
+  // Leaves `hosts` connected only to each other.
+  void isolate_hosts(Hosts hosts) {
+    for (const auto& other : cluster->hosts) {
+      if (std::ranges::count(hosts, other.get()) == 0) partition_hosts(hosts, {other.get()});
+    }
+  }
+  static void crash_hosts(Hosts hosts) {
+    for (Host* host : hosts) host->get_process().crash();
+  }
+  static void destroy_host(Host& host) {
+    host.get_device().mark_damaged();
+    host.lose_host();
+  }
+
+  // Tries to force the volume to the first of `hosts`, and stops them. The other hosts learn of
+  // that neither from them nor from etcd, which returns to its earlier state. Returns whether the
+  // command has succeeded.
+  bool roll_back_forced_attach(Hosts hosts) {
+    isolate_hosts(hosts);
+    for (const auto& host : cluster->hosts)
+      host->get_key_values().set_reachable(std::ranges::count(hosts, host.get()) != 0);
+    EXPECT_TRUE(simulation->run_for(10ms));
+    const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+    const bool is_attached = run_command(Command::kForcedAttach, **hosts.begin());
+    if (is_attached) std::ignore = write_block(**hosts.begin());
+    crash_hosts(hosts);
+    stop_placement();
+    cluster->monitor.ignore_outdated_records();
+    restore_backup(backup);
+    for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(true);
+    start_placement();
+    return is_attached;
+  }
+
+  void expect_no_service(const Host& host) {
+    EXPECT_FALSE(run_request(host, RequestKind::kRead, 20s));
+    EXPECT_FALSE(run_request(host, RequestKind::kWrite, 20s));
+    EXPECT_FALSE(cluster->monitor.is_metadata_frozen()) << "the rollback was noticed";
+  }
+
+  void expect_owner_after_recovery(const Host& host) {
+    get_fabric().heal_partitions();
+    for (const auto& each : cluster->hosts) each->start_daemon();
+    ASSERT_NO_FATAL_FAILURE(recover_metadata());
+    EXPECT_EQ(&get_owner(), &host);
+    EXPECT_TRUE(simulation->check_recovery());
+  }
+};
+
+// L19.
+TEST_P(WitnessScenarioTest, FencedOwnerServesNothingAfterAnUnnoticedRollback) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  ASSERT_TRUE(roll_back_forced_attach({first_peer, second_peer, spare}));
+  expect_no_service(*owner);
+  EXPECT_GT(cluster->monitor.read_record(*volume).members_size(), kWitnessHostCount);
+  owner->get_process().crash();
+  owner->start_daemon();
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_TRUE(has_running_takeover(cluster->monitor.read_record(*volume)));
+  expect_no_service(*owner);
+  expect_owner_after_recovery(*first_peer);
+}
+
+TEST_P(WitnessScenarioTest, TakeoverWaitsForExcludedWitnesses) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  partition_hosts({owner}, {spare, second_spare});
+  ASSERT_TRUE(simulation->run_for(8s));
+  ASSERT_TRUE(get_member(*spare).is_excluded() && get_member(*second_spare).is_excluded());
+  const bool is_attached = roll_back_forced_attach({first_peer, second_peer});
+  EXPECT_FALSE(is_attached);
+  get_fabric().heal_partitions();
+  EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 20s));
+}
+
+TEST_P(WitnessScenarioTest, TakeoverOfFourMembersInALargerClusterNeedsThree) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  simulation->get_operator().set_draining(second_spare->get_name(), true);
+  ASSERT_TRUE(simulation->run_for(2s));
+  ASSERT_EQ(volume->record.members_size(), 4);
+  owner->shut_down_daemon();  // A new epoch has no tail to copy to three hosts.
+  ASSERT_TRUE(cluster->run_until([&] { return owner->get_process().is_crashed(); }, 10s));
+  owner->start_daemon();
+  ASSERT_TRUE(simulation->run_for(3s));
+  if (roll_back_forced_attach({first_peer, second_peer}))
+    cluster->environment.report_violation("takeover served without a quorum of witnesses");
+}
+
+TEST_P(WitnessScenarioTest, ExcludedWitnessesVoteForTheirOwnInclusion) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  crash_hosts({spare, second_spare});
+  ASSERT_TRUE(simulation->run_for(8s));
+  ASSERT_TRUE(get_member(*spare).is_excluded() && get_member(*second_spare).is_excluded());
+  crash_hosts({first_peer, second_peer});
+  for (Host* host : {spare, second_spare}) host->start_daemon();
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 5s));
+  check_recovery_after_healing();
+}
+
+// G69.
+TEST_P(WitnessScenarioTest, VolumeServesWithoutTwoMembersAndEtcd) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  cluster->environment.etcd.set_available(false);
+  crash_hosts({first_peer, second_peer});
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_TRUE(write_block(*owner));
+  EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 1s));
+  cluster->environment.etcd.set_available(true);
+  check_recovery_after_healing();
+}
+
+TEST_P(WitnessScenarioTest, TwoOfThreeWitnessesAdmitASpare) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  simulation->get_operator().set_draining(spare->get_name(), true);
+  ASSERT_TRUE(simulation->run_for(2s));
+  ASSERT_EQ(volume->record.members_size(), 3);
+  first_peer->get_process().crash();
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 5s));
+  check_recovery_after_healing();
+}
+
+TEST_P(WitnessScenarioTest, WritesWithoutAQuorumResumeOnlyOnceEveryAbsentHostIsRemoved) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
+  const auto lost_hosts = {first_peer, spare, second_spare};
+  for (Host* host : lost_hosts) destroy_host(*host);
+  ASSERT_FALSE(write_block(*owner));
+  for (const Host* host : lost_hosts) {
+    if (wait_for_write(20s)) cluster->environment.report_violation("commit without a quorum");
+    simulation->get_operator().remove_host(host->get_name());
+  }
+  EXPECT_TRUE(wait_for_write(20s));
+  EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 1s));
+}
+
+TEST_P(WitnessScenarioTest, ExcludedWitnessIsDismissedOnceFiveOthersRemain) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, destination));
+  stop_placement();
+  first_peer->get_process().crash();
+  ASSERT_TRUE(simulation->run_for(8s));
+  EXPECT_FALSE(is_possible_witness(volume->record, get_member(*first_peer)));
+  EXPECT_TRUE(has_all_witnesses(volume->record));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, WitnessScenarioTest, ::testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace remora::sim

@@ -1,0 +1,72 @@
+#include "replication/owner/witness_quorum.h"
+
+#include <functional>
+#include <utility>
+
+#include "replication/record/witnesses.h"
+
+namespace remora {
+namespace {
+
+bool can_answer(const MemberLink& link) { return !link.is_reported_lost && !link.is_abandoned; }
+
+bool is_reachable(const MemberLink& link) { return link.state != MemberLink::State::kFailed; }
+
+}  // namespace
+
+bool WitnessQuorum::is_voter(const MemberLink& link) const {
+  const proto::Member& member = *metadata::find_member(record_, link.address.replica_id);
+  return member.is_witness() && !is_surplus_witness(record_, member);
+}
+
+bool WitnessQuorum::has_quorum(LinkPredicate has_voted) const {
+  const MemberMask voters = links_.select(std::bind_front(&WitnessQuorum::is_voter, this));
+  const MemberMask remaining = voters & links_.select(can_answer);
+  const MemberMask votes = remaining & links_.select([&](const MemberLink& link) {
+    return !link.is_suspended && has_voted(link);
+  });
+  if (votes == remaining) return votes != 0;
+  // Three of four witnesses include two that remain after a loss, so any two of those intersect
+  // them. That fails if the record may have gained a fifth.
+  const bool has_lost_host = links_.count_hosts(remaining) < links_.count_hosts(voters);
+  const uint32_t quorum = has_lost_host && !is_quorum_required() ? 2 : record_.witness_quorum();
+  return std::cmp_greater_equal(links_.count_hosts(votes), quorum);
+}
+
+bool WitnessQuorum::is_quorum_required() const {
+  return has_all_witnesses(record_) || host_.directory.count_hosts() >= size_t{kWitnessHostCount};
+}
+
+bool WitnessQuorum::is_seal(LinkPredicate has_replied) const {
+  const MemberMask missing = links_.select([&](const MemberLink& link) {
+    return is_possible_witness(record_, link.member) && !has_replied(link);
+  });
+  if (links_.count_hosts(missing) >= kCopyCount && (missing & links_.select(can_answer)) != 0)
+    return false;
+  return !is_quorum_required() || has_quorum(has_replied);
+}
+
+bool WitnessQuorum::is_sealed() const {
+  return is_seal([](const MemberLink& link) { return link.session.report.has_value(); });
+}
+
+Instant WitnessQuorum::find_lease_start() const {
+  Instant start = Instant::min();
+  for (const auto& candidate : links_) {
+    const Instant time = candidate->lease_start;
+    if (time > start &&
+        has_quorum([&](const MemberLink& link) { return link.lease_start >= time; }))
+      start = time;
+  }
+  return start;
+}
+
+MemberMask WitnessQuorum::find_awaited_witnesses(bool is_sealing) const {
+  if (is_sealing ? is_seal(is_reachable) : has_quorum(is_reachable)) return 0;
+  return links_.select([&](const MemberLink& link) {
+    return !is_reachable(link) && can_answer(link) &&
+           (is_sealing ? is_possible_witness(record_, link.member) : is_voter(link));
+  });
+}
+
+}  // namespace remora
