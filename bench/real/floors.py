@@ -47,6 +47,7 @@ def measure_flash_model(rig_path: Path, layout: CoreLayout, delays: str,
         return json.loads(run_command(make_pinned_command(layout.shared, make_command(
             "fio", f"--directory={get_device_directory(HOSTS[0])} --size={FIO_FILE_BYTES} "
             f"--overwrite=1 --ioengine=io_uring --direct=1 --time_based --runtime={duration_s} "
+            f"--iodepth_batch_complete_min=0 "  # Polls for completions, as the daemons do.
             f"--lat_percentiles=1 --output-format=json --name=first {arguments}"))))["jobs"][0]
 
     figures = []
