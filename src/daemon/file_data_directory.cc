@@ -286,8 +286,8 @@ class FileDataDirectory final : public StoppableDataDirectory {
     const auto post = [&reactor = reactor_](Callback<void()> callback) {
       reactor.post(std::move(callback));
     };
-    REMORA_ASSIGN_OR_RETURN(files.database,
-                            open_rocksdb_map_database(map_path_, size_bytes_, post));
+    REMORA_ASSIGN_OR_RETURN(files.database, open_rocksdb_map_database(map_path_, size_bytes_, post,
+                                                                      options_.map_cache_bytes));
     return files;
   }
 
