@@ -27,7 +27,7 @@ class Mutation:
     mutated_files: dict[str, str]  # The new text, by path relative to the repository.
     scenario: str | None  # The scripted test that runs instead of random seeds.
     is_detection_expected: bool
-    store_test: str | None  # The test of src/store that runs instead of the simulator.
+    unit_test: tuple[str, str] | None  # The program and test that run instead of the simulator.
 
 
 def apply_edits(name: str, edits: list[dict[str, str]]) -> dict[str, str]:
@@ -51,7 +51,7 @@ def load_mutations() -> dict[str, Mutation]:
             apply_edits(name, table["edits"]),
             table.get("scenario"),
             "redundant_because" not in table,
-            table.get("store_test"),
+            next(((key, value) for key, value in table.items() if key.endswith("_test")), None),
         )
         for name, table in tables.items()
     }
@@ -90,10 +90,11 @@ def run_scenario(directory: Path, scenario: str, job_count: int) -> tuple[str, s
     return (f"`{scenario}`", match[1]) if match else None
 
 
-def run_store_test(directory: Path, test_name: str, job_count: int) -> tuple[str, str] | None:
+def run_unit_test(directory: Path, program: str, test_name: str,
+                  job_count: int) -> tuple[str, str] | None:
     """Returns `test_name` and a description of its failure, or None if it passes."""
-    build_target(directory, "store_test", job_count)
-    command = ["build/release/store_test", f"--gtest_filter=*Test.{test_name}"]
+    build_target(directory, program, job_count)
+    command = [f"build/release/{program}", f"--gtest_filter=*Test.{test_name}"]
     result = subprocess.run(command, cwd=directory, capture_output=True)
     return (f"`{test_name}`", f"exit status {result.returncode}") if result.returncode else None
 
@@ -117,8 +118,8 @@ def run_mutation(mutation: Mutation, directory: Path, seed_count: int, job_count
         (directory / path).write_text(WARNING_PRAGMA + text)
     failure: tuple[str | int, str] | None
     try:
-        if mutation.store_test:
-            failure = run_store_test(directory, mutation.store_test, job_count)
+        if mutation.unit_test:
+            failure = run_unit_test(directory, *mutation.unit_test, job_count)
         elif mutation.scenario:
             failure = run_scenario(directory, mutation.scenario, job_count)
         else:

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 
 import pytest
 
@@ -158,14 +157,7 @@ def test_nbd_domain_pauses_at_a_crash_and_keeps_its_writes(site):
     wait_until(lambda: not site.source.is_running(), description="a pause on an I/O error")
     site.deployment.start("host0")
     site.deployment.wait_until_up("host0")
-
-    def resume_domain():
-        if not site.source.is_running():
-            site.source.run_domain_command("resume")
-        time.sleep(1)  # QEMU pauses again if it repeats the request before it has reconnected.
-        return site.source.is_running()
-
-    wait_until(resume_domain, description="QEMU to reconnect")
+    site.resume_after_io_error()
     site.source.wait_for_command(reader_id)
     assert read_block(site.source, "vdb") == "initial"
     assert site.source.find_io_errors() == []

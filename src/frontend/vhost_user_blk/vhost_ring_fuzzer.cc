@@ -1,6 +1,6 @@
 // Corrupts a guest's rings, descriptors and request headers, interleaved with valid requests,
-// device completions in any order, control messages, stops and reconnections. The device checks
-// its contract.
+// device completions in any order, control messages, stops, restarts and reconnections. The device
+// checks its contract.
 #include <fuzzer/FuzzedDataProvider.h>
 #include <spdlog/spdlog.h>
 
@@ -99,6 +99,11 @@ class Scenario {
     client_.start_rings();
   }
 
+  void restart_server() {
+    server_.restart_sessions();
+    complete_all_requests();
+  }
+
   // The server may close the connection, or stop the ring.
   void send_message() {
     Message message{.header = {RequestType{provider_.ConsumeIntegralInRange<uint32_t>(0, 33)}}};
@@ -110,6 +115,7 @@ class Scenario {
     client_.send(message, descriptors);
     eventfd_write(ring_.kick->get(), 1);
     complete_all_requests();
+    if (provider_.ConsumeBool()) restart_server();
     connect_client();
   }
 
