@@ -64,7 +64,7 @@ dead one's store locks and listening sockets, and systemd for its exit.
 - **A kill between a store and its dirty bit.** The used index can be visible on the source and missing from the log. Each stop logs the used ring again.
 - **Committed blocks (L55).** The review proposed sequence numbers. They are unnecessary: a block that no read could return may be written
   twice unnoticed, and reads wait for the repetition. So each commit of a write of several records extends a range in shared memory.
-- **The attachment's state** is saved with each message, and before the guest sees its first error. Otherwise a guest that had got errors could take its volume back.
+- **The attachment's state** is saved at each event of its state machine, before the effects.
 - **A daemon without etcd** has the connections but no attachment. After 5 s one of its threads answers as the keeper does.
 
 ## Wrong guesses
@@ -72,6 +72,8 @@ dead one's store locks and listening sockets, and systemd for its exit.
 - "A peek returns the descriptors of the bytes that it returns." On a stream socket it also returns those of the next message, and every
   ring start failed with three descriptors for one. `MSG_CTRUNC` of the consuming call now says whether they belong.
 - "The keeper's listening socket can be part of the store." systemd's copy would keep it open without a keeper, and a daemon would wait on it for ever.
+- "The attachment's state need only be as new as what the guest has observed." It was saved with each message and at the first completion after it.
+  An independent model tester kept a guest idle after an abort. A later crash restored the request for that abort, which then undid another migration.
 
 ## What remains
 

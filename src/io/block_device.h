@@ -122,6 +122,10 @@ class Export {
   // The result of `reader` is passed to the next daemon together with the connections. The
   // destructor may call it.
   virtual void set_attachment_reader(Callback<SuspendedAttachment()> /*reader*/) {}
+  // Call the result whenever that of `reader` may have changed. It may outlive the export.
+  virtual Callback<void()> create_attachment_listener() {
+    return [] {};
+  }
 };
 
 // Of the libvirt domain for which an attachment's sockets are reserved.

@@ -266,6 +266,7 @@ absl::StatusOr<Attachment*> AttachmentTable::open_attachment(const proto::Attach
       report_preparation(*entry.attachment, *entry.guest_export);
     if (suspended.contains(id))
       entry.attachment->restore_state(parse_restart_state(suspended.at(id)));
+    entry.attachment->set_restart_state_listener(entry.guest_export->create_attachment_listener());
   }
   return entries_.emplace(id, std::move(entry)).first->second.attachment.get();
 }

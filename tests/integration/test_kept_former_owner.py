@@ -174,3 +174,20 @@ def test_resumed_guest_takes_the_volume_back_after_a_crash_during_its_abort(clus
     cluster.run("dev resume host1")
     cluster.restart("host0")
     assert client.read(0, BLOCK_BYTES) == BLOCK
+
+
+def test_completed_abort_is_not_repeated_after_a_crash(cluster):
+    volume, client = start_running_guest(cluster)
+    volume.prepare_migration("host1")
+    client.stop_ring()
+    volume.migrate("host1")
+    volume.wait_for_status(lambda status: status["owner"] == "host1", "the new owner")
+    client.start_ring()
+    volume.wait_for_status(lambda status: status["owner"] == "host0", "the abort")
+    uri = volume.prepare_migration("host2")
+    cluster.kill("host0")
+    volume.migrate("host2")
+    cluster.restart("host0")
+    with pytest.raises(OSError, match="status=1"):
+        client.read(0, BLOCK_BYTES)
+    connect_nbd(uri).pwrite(BLOCK, 0)

@@ -67,6 +67,9 @@ class SocketExport final : public Export,
   void set_attachment_reader(Callback<SuspendedAttachment()> reader) override {
     read_attachment_ = std::move(reader);
   }
+  Callback<void()> create_attachment_listener() override {
+    return lifetime_.guard([this] { vhost_server_.save_attachment(); });
+  }
 
  private:
   absl::StatusOr<std::unique_ptr<Listener>> create_listener(

@@ -172,8 +172,6 @@ void RequestExecutor::handle_device_completion(SlotPool<Part>::Slot slot, IoErro
   }
   if (std::exchange(is_capacity_awaited_, false) || is_abandoned_) context_.schedule_update();
   if (is_abandoned_) return;
-  const bool is_owner = error != IoError::kNotOwner;
-  if (std::exchange(was_owner_, is_owner) != is_owner) on_ownership_result_();
   request.has_failed |=
       error != IoError::kNone ||
       !request.chain.writable.write(memory_, part.offset_bytes, part.read_data.bytes());

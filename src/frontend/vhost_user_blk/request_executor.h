@@ -38,19 +38,12 @@ class RequestExecutor {
     virtual void handle_completion(uint16_t head_index, uint32_t written_bytes) = 0;
   };
 
-  // `on_ownership_result` runs before the first completion, and before each that differs from the
-  // previous one in whether it fails with kNotOwner. Neither it nor `committed_ranges` is used
-  // after abandon_requests().
+  // `committed_ranges` is not used after abandon_requests().
   RequestExecutor(ExportContext& context, GuestMemory& memory,
-                  CommittedRangeTable& committed_ranges, Callback<void()> on_ownership_result)
-      : context_(context),
-        memory_(memory),
-        committed_ranges_(committed_ranges),
-        on_ownership_result_(std::move(on_ownership_result)) {}
+                  CommittedRangeTable& committed_ranges)
+      : context_(context), memory_(memory), committed_ranges_(committed_ranges) {}
 
   CommittedRangeTable& get_committed_ranges() { return committed_ranges_; }
-  // Makes the next completion count as the first.
-  void reset_ownership_result() { was_owner_.reset(); }
 
   // Call it once a request is visible. If it returns false, the export's update is scheduled when
   // that may have changed.
@@ -108,8 +101,6 @@ class RequestExecutor {
   ExportContext& context_;
   GuestMemory& memory_;
   CommittedRangeTable& committed_ranges_;
-  Callback<void()> on_ownership_result_;
-  std::optional<bool> was_owner_;
   SlotPool<Request> requests_;
   SlotPool<Part> parts_;  // In flight on the device.
   size_t bytes_in_flight_ = 0;

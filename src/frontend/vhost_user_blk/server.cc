@@ -50,6 +50,10 @@ void Server::announce_size() {
   for (Session& session : sessions_) session.announce_size();
 }
 
+void Server::save_attachment() {
+  for (Session& session : sessions_) session.save_attachment();
+}
+
 size_t Server::get_connection_count() const {
   return std::ranges::count_if(sessions_, &Session::is_connected);
 }

@@ -27,6 +27,8 @@ class Server {
   void update_sessions();
   // Call it when the device has grown.
   void announce_size();
+  // Call it when the attachment's state has changed.
+  void save_attachment();
   size_t get_connection_count() const;
   const std::list<Session>& get_sessions() const { return sessions_; }
 

@@ -20,7 +20,7 @@ Session::Session(Reactor& reactor, ExportContext& context, Registry* registry,
       registry_(registry),
       record_(std::move(record)),
       record_lock_(record_->acquire_lock()),
-      executor_(context, memory_, record_->get_committed_ranges(), [this] { save_attachment(); }),
+      executor_(context, memory_, record_->get_committed_ranges()),
       backend_(Queue::Environment{reactor, context, memory_, executor_}) {
   reactor_.add_descriptor(record_->get_socket().get(), EPOLLIN, *this);
   close_on_error(restore_state());
@@ -94,8 +94,8 @@ absl::Status Session::answer_message(Message message) {
     reactor_.modify_descriptor(record_->get_socket().get(), 0, *this);
     return absl::OkStatus();
   }
-  save_attachment();
-  executor_.reset_ownership_result();
+  // The keeper must not report a smaller size than this reply.
+  if (message.header.type == RequestType::kGetConfig) save_attachment();
   if (outcome == Backend::Outcome::kApplied && (message.header.flags & kFlagNeedsReply) == 0) {
     record_->begin_reply(/*reply_bytes=*/0, get_guest_history());
   } else {
@@ -158,7 +158,7 @@ ConnectionRecord::GuestHistory Session::get_guest_history() const {
 }
 
 void Session::save_attachment() {
-  if (registry_ != nullptr) registry_->save_attachment(*record_);
+  if (is_connected() && registry_ != nullptr) registry_->save_attachment(*record_);
 }
 
 void Session::close_on_error(const absl::Status& status) {

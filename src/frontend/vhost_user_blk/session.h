@@ -33,6 +33,7 @@ class Session final : private Reactor::DescriptorHandler {
   // Continues whatever waits for the device.
   void update();
   void announce_size();
+  void save_attachment();
 
   bool is_connected() const { return record_ != nullptr; }
   // Null unless the connection can deliver requests.
@@ -49,7 +50,6 @@ class Session final : private Reactor::DescriptorHandler {
   absl::Status check_memory() const;
   absl::Status resume_kept_connection(const Message& message);
   ConnectionRecord::GuestHistory get_guest_history() const;
-  void save_attachment();
   void close_on_error(const absl::Status& status);
 
   Reactor& reactor_;

@@ -172,7 +172,9 @@ void Attachment::dispatch_event(const AttachmentEvent& event) {
         .is_serving = owner_->is_serving(),
         .was_current_at_resume = resume_time && owner_->was_current_at(*resume_time)};
   }
-  for (const Effect& effect : machine_.handle_event(event, observation))
+  const auto effects = machine_.handle_event(event, observation);
+  on_restart_state_change_();
+  for (const Effect& effect : effects)
     std::visit([this](const auto& alternative) { execute_effect(alternative); }, effect);
 }
 

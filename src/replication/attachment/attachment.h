@@ -78,6 +78,10 @@ class Attachment final : public BlockDevice, private Owner::Listener {
 
   proto::AttachmentRestartState make_restart_state() const { return machine_.make_restart_state(); }
   // Call it after the connections have resumed, and before the first reconcile().
+  // `listener` runs whenever that state may have changed, before the change has any effect.
+  void set_restart_state_listener(Callback<void()> listener) {
+    on_restart_state_change_ = std::move(listener);
+  }
   void restore_state(const proto::AttachmentRestartState& state) { machine_.restore_state(state); }
 
   const proto::Attachment& get_identity() const { return machine_.get_identity(); }
@@ -150,6 +154,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   uint64_t size_bytes_;
   Callback<void()> request_record_;
   HandoverListener on_handover_;
+  Callback<void()> on_restart_state_change_ = [] {};
 
   // Connected in advance, which keeps the TLS handshakes out of the pause.
   std::vector<std::shared_ptr<rpc::Channel>> member_channels_;
