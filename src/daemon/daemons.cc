@@ -225,6 +225,13 @@ void postpone_stop(Daemon& daemon, DeviceProbe& probe, const SocketExporter& exp
   }
 }
 
+void begin_stop(Daemon& daemon, DeviceProbe& probe, const SocketExporter& exporter) {
+  daemon.extend_stop_timeout([&exporter] { return exporter.has_connections(); });
+  if (daemon.get_signals().get_termination_count() == 0) return;
+  spdlog::info("stopping on a signal");
+  postpone_stop(daemon, probe, exporter);
+}
+
 std::vector<std::unique_ptr<StoppableDataDirectory>> create_data_directories(
     const NodeConfig& config, const std::vector<Reactor*>& io_reactors) {
   std::vector<std::unique_ptr<StoppableDataDirectory>> directories;
@@ -251,6 +258,21 @@ void remove_stale_guest_sockets(const std::filesystem::path& lock_path) {
         path.native().ends_with(SocketExport::kVhostUserSuffix))
       remove_stale_socket(path);
   }
+}
+
+// Sets the members of `options` that depend on the lock.
+absl::StatusOr<ProcessLock> lock_socket_directory(const NodeConfig& config, uint64_t process_id,
+                                                  NodeOptions& options) {
+  auto path =
+      std::filesystem::path(config.socket_directory) / ("." + config.node.host_name + ".lock");
+  REMORA_ASSIGN_OR_RETURN(ProcessLock lock, acquire_process_lock(path, process_id));
+  options.process_ids = lock.ids;
+  if (lock.ids.current == 0) return lock;
+  remove_stale_guest_sockets(path);
+  REMORA_ASSIGN_OR_RETURN(
+      options.acknowledged_watermarks,
+      map_watermark_file(path.replace_extension("watermarks"), config.devices.size()));
+  return lock;
 }
 
 // A failure costs only the connections, like a crash.
@@ -298,19 +320,9 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   std::vector<DataDirectory*> directory_pointers(directories.size());
   std::ranges::transform(directories, directory_pointers.begin(),
                          [](const auto& directory) { return directory.get(); });
-  const auto lock_path =
-      std::filesystem::path(config.socket_directory) / ("." + config.node.host_name + ".lock");
-  REMORA_ASSIGN_OR_RETURN(const ProcessLock process_lock,
-                          acquire_process_lock(lock_path, reactor.draw_random()));
-  if (process_lock.ids.current != 0) remove_stale_guest_sockets(lock_path);
   NodeOptions options = config.node;
-  options.process_ids = process_lock.ids;
-  if (process_lock.ids.current != 0) {
-    REMORA_ASSIGN_OR_RETURN(
-        options.acknowledged_watermarks,
-        map_watermark_file(std::filesystem::path(lock_path).replace_extension("watermarks"),
-                           directories.size()));
-  }
+  REMORA_ASSIGN_OR_RETURN(const ProcessLock process_lock,
+                          lock_socket_directory(config, reactor.draw_random(), options));
   auto [suspended, store_handle] = receive_connections(connections);
   suspended.merge(take_kept_attachments(config.socket_directory, config.node.host_name));
   REMORA_ASSIGN_OR_RETURN(const auto keeper,
@@ -332,11 +344,7 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   });
   DeviceProbe probe(reactor, *node, [&] { reactor.stop(); });
   run_until_stop_or_reload(*daemon, probe, config, config_path);
-  daemon->extend_stop_timeout([&] { return exporter.has_connections(); });
-  if (daemon->get_signals().get_termination_count() > 0) {
-    spdlog::info("stopping on a signal");
-    postpone_stop(*daemon, probe, exporter);
-  }
+  begin_stop(*daemon, probe, exporter);
 
   bool is_stopped = false;
   const auto finish_stop = [&] {
