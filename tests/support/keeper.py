@@ -14,7 +14,8 @@ def list_keeper_ids(cluster: Cluster | Deployment, host: str) -> list[int]:
     process_ids = []
     for text in re.findall(r"the connection keeper has pid=(\d+)", cluster.read_log(host)):
         with suppress(FileNotFoundError, ProcessLookupError):
-            if bytes(cluster.directory) in Path(f"/proc/{text}/cmdline").read_bytes():
+            command_line = Path(f"/proc/{text}/cmdline").read_bytes()
+            if b"keep-connections\0" + bytes(cluster.directory) in command_line:
                 process_ids.append(int(text))
     return process_ids
 
@@ -22,8 +23,10 @@ def list_keeper_ids(cluster: Cluster | Deployment, host: str) -> list[int]:
 def wait_for_single_keeper(cluster: Cluster | Deployment, host: str,
                            replaced_id: int | None = None) -> int:
     """Returns its process id, which differs from `replaced_id`."""
-    return wait_until(lambda: list_keeper_ids(cluster, host),
-                      lambda ids: len(ids) == 1 and replaced_id not in ids, "a single keeper")[0]
+    def has_single_keeper(process_ids: list[int]) -> bool:
+        return len(process_ids) == 1 and replaced_id not in process_ids
+
+    return wait_until(lambda: list_keeper_ids(cluster, host), has_single_keeper, "one keeper")[0]
 
 
 def kill_daemon_and_keeper(cluster: Cluster | Deployment, host: str) -> None:
