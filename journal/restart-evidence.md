@@ -41,7 +41,8 @@ The policy now records whether the host was down when the command ran.
 ## Wrong guesses
 
 - An intact replica is not as good as a confirmed one. Hosts that were all off during a restore of etcd are intact, and agree
-  with the outdated record. So replies without a confirmed one still count as one missing member.
+  with the outdated record. So replies without a confirmed one still count as one missing member, unless the
+  volume has five witnesses.
 - A declaration of loss first lasted as long as the removal. An independent model tester let the host return and acknowledge
   writes, and then got a stale read, in 2 of 2 runs. A boot or an answered poll now ends the declaration.
 - The stop first awaited the final watermark before it released the leases. With a slow etcd that delayed the release by

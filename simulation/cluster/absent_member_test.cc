@@ -162,6 +162,15 @@ TEST_P(AbsentMemberTest, TakeoverAfterACleanShutdownDoesNotWaitForAHostInMainten
   EXPECT_TRUE(write_block(*owner));
 }
 
+TEST_P(AbsentMemberTest, ThreeIntactMembersOfFiveDoNotWaitForTheOtherTwo) {
+  for (Host* host : {second_peer, spare}) host->lose_host();
+  const Hosts remaining_hosts{owner, first_peer, list_hosts(proto::ROLE_SPARE).at(1)};
+  shut_down_hosts(remaining_hosts);
+  for (Host* host : remaining_hosts) host->start_daemon();
+  ASSERT_TRUE(simulation->run_for(3s));
+  EXPECT_TRUE(write_block(*owner));
+}
+
 TEST_P(AbsentMemberTest, TakeoverAfterACrashOfAllDaemonsDoesNotWaitForADeadHost) {
   spare->lose_host();
   restart_hosts({owner, first_peer, second_peer}, CrashKind::kProcess);

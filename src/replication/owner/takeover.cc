@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "metadata/host_stores.h"
 #include "replication/record/record_changes.h"
+#include "replication/record/witnesses.h"
 
 namespace remora {
 namespace {
@@ -68,8 +69,10 @@ bool Takeover::has_enough_replies() const {
   }
   // Only a trusted reply can show that a record with fewer than three counted members is outdated.
   const auto missing_limit = std::min<ptrdiff_t>(kCopyCount, std::ssize(counted_hosts));
-  // etcd may have been restored while all these hosts were off, so that none has noticed.
-  if (!has_confirmed_reply) suspect_count = std::max(suspect_count, 1);
+  // etcd may have been restored while all these hosts were off, so that none has noticed. With all
+  // witnesses, one that replies would have the later record.
+  if (!has_confirmed_reply && !has_all_witnesses(record_))
+    suspect_count = std::max(suspect_count, 1);
   // With a recorded end, the replies only have to show that etcd is not outdated.
   if (is_opened_epoch_closed(record_)) suspect_count = std::min(suspect_count, 1);
   return std::ssize(missing_hosts) + (can_missing_member_reply ? suspect_count : 0) < missing_limit;
