@@ -14,10 +14,7 @@ uint64_t Heartbeats::start_round() {
 }
 
 Sequence Heartbeats::get_complete_through() const {
-  return links_.find_quorum_value(Sequence(), [](const MemberLink& link) {
-    return link.is_full() && link.session.report ? link.session.report->get_complete_through()
-                                                 : Sequence();
-  });
+  return find_trim_sequence(links_.list_evidence(/*min_round=*/0));
 }
 
 bool Heartbeats::is_converged() const {

@@ -63,6 +63,15 @@ int MemberLinks::count_hosts(MemberMask mask) const {
   return host_count;
 }
 
+std::vector<ReplicaEvidence> MemberLinks::list_evidence(uint64_t min_round) const {
+  std::vector<ReplicaEvidence> evidence;
+  for (const auto& link : links_) {
+    if (link->has_counted_report(min_round))
+      evidence.push_back({link->member, *link->session.report});
+  }
+  return evidence;
+}
+
 bool MemberLinks::has_quorum(MemberMask mask) const {
   if (std::popcount(mask) < kCopyCount) return false;
   mask &= select([](const MemberLink& link) { return link.is_counted() && link.is_announced; });

@@ -10,7 +10,7 @@
 #include "replication/protocol/host_context.h"
 #include "replication/protocol/latency_meter.h"
 #include "replication/protocol/wire.h"
-#include "replication/record/replica_report.h"
+#include "replication/record/copy_destruction.h"
 #include "replication/record/witnesses.h"
 
 namespace remora {
@@ -53,6 +53,9 @@ struct MemberLink {
   bool is_full() const { return member.role() == proto::ROLE_FULL; }
   bool is_streaming_copy() const { return is_streaming() && !is_spare(); }
   bool is_counted() const { return !is_suspended && !member.is_excluded(); }
+  bool has_counted_report(uint64_t min_round) const {
+    return is_counted() && is_announced && session.report && session.report_round >= min_round;
+  }
   bool is_becoming_witness() const {
     return state != State::kFailed && is_witness_candidate(member);
   }
@@ -89,6 +92,8 @@ class MemberLinks {
   // Adds, changes and removes links. Returns the removed ones, whose bits later calls may reuse.
   MemberMask update(const proto::VolumeRecord& record);
   MemberLink* find_link(ReplicaId id) const;
+  // Returns the reports, of `min_round` or later, of the members that count toward a quorum.
+  std::vector<ReplicaEvidence> list_evidence(uint64_t min_round) const;
   // Returns whether three hosts keep space for more than `uncommitted_bytes`. Nearly full members
   // count only if the others are no quorum.
   bool is_within_append_window(uint64_t uncommitted_bytes) const;

@@ -91,11 +91,7 @@ void Membership::start_removal(const proto::ChangeMembersRequest& request, Statu
 
 void Membership::advance_removal() {
   if (removal_->is_swap_submitted) return;
-  if (!links_.has_quorum([&](const MemberLink& link) {
-        return link.is_full() && link.session.report &&
-               link.session.report_round >= removal_->round && !link.session.report->is_damaged &&
-               link.session.report->get_complete_through() >= removal_->commit_point;
-      })) {
+  if (!may_remove_member(links_.list_evidence(removal_->round), removal_->commit_point)) {
     if (!redundancy_check_) return;
     redundancy_check_->inspect_members();
     if (!redundancy_check_->has_three_copies()) {

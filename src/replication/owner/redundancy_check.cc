@@ -2,15 +2,11 @@
 
 namespace remora {
 
-bool RedundancyCheck::is_reporting(const MemberLink& link) const {
-  return link.is_counted() && link.is_announced && link.session.report &&
-         link.session.report_round >= bounds_.round;
-}
-
 // The report shows that the member has applied the commit point, and refuses earlier epochs' trims.
 void RedundancyCheck::inspect_members() {
   for (const auto& link : links_) {
-    if (!is_reporting(*link) || !inspected_replicas_.insert(link->address.replica_id).second) {
+    if (!link->has_counted_report(bounds_.round) ||
+        !inspected_replicas_.insert(link->address.replica_id).second) {
       continue;
     }
     auto handle_reply = [this, id = link->address.replica_id](std::optional<ReplicaEvidence> copy) {
@@ -34,7 +30,8 @@ bool RedundancyCheck::has_three_copies() const {
   std::vector<ReplicaEvidence> evidence;
   for (const auto& link : links_) {
     const auto found = evidence_.find(link->address.replica_id);
-    if (found != evidence_.end() && is_reporting(*link)) evidence.push_back(found->second);
+    if (found != evidence_.end() && link->has_counted_report(bounds_.round))
+      evidence.push_back(found->second);
   }
   return may_remove_incomplete_member(evidence, bounds_.commit_point, bounds_.trim_through,
                                       bounds_.chunk_count);

@@ -29,8 +29,6 @@ class RedundancyCheck {
   bool has_all_replies() const;
 
  private:
-  bool is_reporting(const MemberLink& link) const;
-
   MemberLinks& links_;
   Bounds bounds_;
   std::function<void()> on_reply_;
