@@ -91,6 +91,18 @@ TEST_P(FenceScenarioTest, DetachesAFencedDestinationThatHasNotRecordedItsEpoch) 
   EXPECT_FALSE(run_request(*destination, RequestKind::kRead, 2s));
 }
 
+TEST_P(FenceScenarioTest, FencedDestinationCannotReadThroughASourceThatAwaitsEtcd) {
+  ASSERT_NO_FATAL_FAILURE(prepare_migration());
+  destination->get_key_values().set_reachable(false);
+  owner->get_key_values().get_options().latency = {800ms, 800ms};
+  Operator& client = simulation->get_operator();
+  client.send_command(Command::kAbortMigration, *volume, "");
+  ASSERT_TRUE(cluster->run_until([&] { return !volume->record.has_successor(); }, 5s));
+  client.send_command(Command::kFence, *volume, destination->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 1; }, 100ms));
+  EXPECT_FALSE(run_request(*destination, RequestKind::kRead, 2s));
+}
+
 TEST_P(FenceScenarioTest, FinishesAfterTheCrashOfItsDeputyAndItsLeader) {
   auto& placement = *cluster->placements.at(0);
   get_fabric().block_link(placement.get_process().get_name(), owner->get_name());

@@ -44,6 +44,8 @@ void forward_read(Owner& owner, const proto::ForwardedReadRequest& request,
   if (owner.get_record().successor().attachment().id() != request.successor_id()) {
     return responder.fail(absl::CancelledError("the migration is no longer prepared"));
   }
+  if (!owner.get_closer().is_successor_certain())
+    return responder.fail(absl::UnavailableError("the preparation is being changed"));
   const auto query = ReadQuery::decode(view_text(request.query()), owner.get_chunk_count());
   if (!query.ok()) return responder.fail(query.status());
   owner.read(*query, [responder = std::move(responder)](IoError error, Bytes result) mutable {

@@ -35,6 +35,8 @@ class EpochCloser {
   void prepare_handover(const proto::PrepareHandoverRequest& request, StatusCallback done);
   // Honours the successor in the record that this owner has just written, if there is one.
   void adopt_preparation();
+  // False from the moment that a swap which may remove the successor is sent.
+  bool is_successor_certain() const { return successor_.has_value(); }
   // Fails with kAborted once a release has begun, or if another successor is recorded.
   void cancel_handover(AttachmentId successor_id, const CommandContext& command,
                        StatusCallback done);
