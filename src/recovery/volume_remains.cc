@@ -39,9 +39,10 @@ void apply_promotion(proto::VolumeRecord& record, const proto::Inventory::Replic
 }
 
 // A claim has ended the previous attachment, and its takeover may have finished on other members.
-// Only its attachment is used, because it may have been made from an outdated member list.
+// Only its attachment and its fence are used, because it may have been made from an outdated member
+// list.
 void apply_claim(proto::VolumeRecord& record, const proto::VolumeRecord& claim) {
-  if (claim.attachment().id() == record.attachment().id()) return;
+  if (claim.attachment().id() == record.attachment().id()) return add_fence(record, claim.fence());
   const bool is_successor =
       !claim.is_forced() && claim.attachment().id() == claim.successor().attachment().id();
   if (is_successor) *record.mutable_successor() = claim.successor();
@@ -49,6 +50,7 @@ void apply_claim(proto::VolumeRecord& record, const proto::VolumeRecord& claim) 
   REMORA_CHECK(claim_epoch(record, claim.attachment(),
                            is_successor ? ClaimKind::kRecovery : ClaimKind::kForcedAttach)
                    .ok());
+  add_fence(record, claim.fence());
 }
 
 }  // namespace

@@ -37,11 +37,7 @@ absl::Status claim_as_deputy(proto::VolumeRecord& record, const proto::Attachmen
     return absl::AbortedError(fmt::format("volume {} has no guest", record.name()));
   }
   *record.mutable_deputy() = deputy;
-  for (const std::string& host : fence.hosts()) {
-    if (!is_host_being_fenced(record, host)) record.mutable_fence()->add_hosts(host);
-    add_unfenced_host(record, host);
-  }
-  if (fence.keeps_destination()) record.mutable_fence()->set_keeps_destination(true);
+  add_fence(record, fence);
   return absl::OkStatus();
 }
 
@@ -181,6 +177,14 @@ bool can_epoch_hold_lease(const proto::VolumeRecord& record) {
 
 bool is_host_being_fenced(const proto::VolumeRecord& record, const std::string& host) {
   return std::ranges::count(record.fence().hosts(), host) != 0;
+}
+
+void add_fence(proto::VolumeRecord& record, const proto::Fence& fence) {
+  for (const std::string& host : fence.hosts()) {
+    if (!is_host_being_fenced(record, host)) record.mutable_fence()->add_hosts(host);
+    add_unfenced_host(record, host);
+  }
+  if (fence.keeps_destination()) record.mutable_fence()->set_keeps_destination(true);
 }
 
 bool needs_fence_deputy(const proto::VolumeRecord& record) {

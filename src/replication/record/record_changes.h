@@ -21,6 +21,7 @@ struct Claim {
   proto::Fence fence{};  // Names hosts only in the claim of a deputy that fences them.
 };
 
+void add_fence(proto::VolumeRecord& record, const proto::Fence& fence);
 // True from a fence's claim until its takeover has removed the guests of `host` from the record.
 bool is_host_being_fenced(const proto::VolumeRecord& record, const std::string& host);
 // True if the attachment is fenced, and no deputy has the takeover that removes it.
