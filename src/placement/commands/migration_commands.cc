@@ -87,8 +87,16 @@ void MigrationCommands::migrate_from_cache(OwnershipCommand command,
         if (result.ok() || absl::IsDeadlineExceeded(result.status())) {
           return done(std::move(result));
         }
-        read_and_migrate(command, request, limits, Attempt::kRetry,
-                         report_unknown_outcome(std::move(done)));
+        // The destination may act on the first request until the deadline, whatever the second
+        // gets.
+        auto keep_outcome = [is_unknown = rpc::has_unknown_outcome(result.status()),
+                             done = report_unknown_outcome(std::move(done))](
+                                absl::StatusOr<proto::AttachmentInfo> retried) mutable {
+          if (is_unknown && !retried.ok())
+            retried = set_outcome(retried.status(), ErrorOutcome::kUnknown);
+          done(std::move(retried));
+        };
+        read_and_migrate(command, request, limits, Attempt::kRetry, std::move(keep_outcome));
       });
 }
 
