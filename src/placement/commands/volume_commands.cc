@@ -11,6 +11,7 @@
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/change_confirmation.h"
 #include "placement/commands/unserved_volumes.h"
+#include "placement/commands/volume_fence.h"
 #include "placement/commands/volume_inspection.h"
 #include "placement/commands/volume_listing.h"
 #include "placement/commands/volume_sources.h"
@@ -296,7 +297,8 @@ void VolumeCommands::find_salvage_sources(const proto::NamedVolumeRequest& reque
 // A daemon that has restarted knows only the attachments that etcd lists. So any host may have a
 // guest of an omitted volume, which would write again once a recovery restores its record.
 void VolumeCommands::check_fence(const proto::NamedHostRequest& request, EmptyCallback done) {
-  auto check_volumes = [this](const TransactionResult& result, EmptyCallback done) {
+  auto check_volumes = [this, host = request.host()](const TransactionResult& result,
+                                                     EmptyCallback done) {
     for (const auto& [name, id] : context_.catalog.get_volumes_by_name()) {
       const absl::Status status =
           metadata::check_record_is_proven(context_.catalog.find_volume(id)->record);
@@ -309,7 +311,7 @@ void VolumeCommands::check_fence(const proto::NamedHostRequest& request, EmptyCa
           "etcd does not list; start or remove those hosts, and repeat the recovery",
           is_marked ? "this" : "any")));
     }
-    done(proto::Empty());
+    check_host_has_no_guest(context_, lifetime_, host, std::move(done));
   };
   context_.store.execute(
       metadata::make_read_transaction(

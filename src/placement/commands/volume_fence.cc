@@ -1,14 +1,17 @@
 #include "placement/commands/volume_fence.h"
 
+#include "metadata/keys.h"
 #include "metadata/unproven_records.h"
 #include "placement/commands/owner_removal.h"
 #include "placement/commands/ownership_table.h"
 #include "placement/commands/predecessor_fence.h"
+#include "placement/state/continuation.h"
 #include "replication/record/record_changes.h"
 
 namespace remora::placement {
 namespace {
 
+constexpr size_t kMaxAttachmentCount = 100'000;  // Of one host.
 constexpr Duration kPollInterval = 50ms;
 // For a takeover that has superseded the fence's own, and for its lease wait.
 constexpr Duration kLaterTakeoverTimeout = 5s;
@@ -159,6 +162,27 @@ void fence_volume(Context context, Reconciler& reconciler, const Lifetime& lifet
                   ResultCallback<proto::DetachVolumeResponse> done) {
   std::make_shared<VolumeFence>(context, reconciler, lifetime, request, limits, std::move(done))
       ->start_fence();
+}
+
+void check_host_has_no_guest(Context context, const Lifetime& lifetime, const std::string& host,
+                             EmptyCallback done) {
+  const auto check_entries = [](const std::vector<KeyValue>& entries, EmptyCallback done) {
+    for (const KeyValue& entry : entries) {
+      const auto attachment = metadata::decode_value<proto::Attachment>(entry);
+      if (attachment.ok() && attachment->is_internal()) continue;
+      return done(absl::FailedPreconditionError(
+          fmt::format("volume {} has been attached to it meanwhile; repeat the command",
+                      metadata::get_trailing_name(entry.key))));
+    }
+    done(proto::Empty());
+  };
+  context.tokens.await_revocations([context, &lifetime, host, check_entries,
+                                    done = std::move(done)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
+    const std::string prefix = metadata::get_attachment_prefix(host);
+    context.store.read_page(prefix, prefix, kMaxAttachmentCount,
+                            lifetime.guard(on_success(std::move(done), check_entries)));
+  });
 }
 
 }  // namespace remora::placement

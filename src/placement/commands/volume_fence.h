@@ -1,4 +1,4 @@
-// One volume's part of `host fence`. See journal/fence-as-takeover.md.
+// The placement service's part of `host fence`. See journal/fence-as-takeover.md.
 #pragma once
 
 #include "placement/commands/ownership_calls.h"
@@ -13,5 +13,9 @@ namespace remora::placement {
 void fence_volume(Context context, Reconciler& reconciler, const Lifetime& lifetime,
                   const proto::DetachVolumeRequest& request, const CommandLimits& limits,
                   ResultCallback<proto::DetachVolumeResponse> done);
+
+// A fence takes its volumes from the cache, which may lack an attachment. This reads etcd.
+void check_host_has_no_guest(Context context, const Lifetime& lifetime, const std::string& host,
+                             EmptyCallback done);
 
 }  // namespace remora::placement
