@@ -224,7 +224,7 @@ TEST_P(DelayedCommandTest, PreparationThatEtcdRecordsAfterItsCommandHasFailedIsC
   // The swaps above expire unapplied. This one is applied before the deadline, and answered after
   // it.
   SimulatedKeyValueStore& client = first_peer->get_key_values();
-  client.get_options() = {.latency = {3s, 3s}, .timeout = 20s};
+  client.get_options() = {.latency = {3s, 3s}, .timeout = 12s, .lost_reply_probability = 1};
   simulation->get_operator().send_command(Command::kPrepareMigration, *volume,
                                           second_peer->get_name());
   ASSERT_TRUE(simulation->run_for(50ms));
