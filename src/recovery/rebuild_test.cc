@@ -325,7 +325,6 @@ TEST_F(PartialRebuildTest, RecordWithoutWitnessesNeedsAllMembers) {
   copy.mutable_record()->clear_witness_quorum();
   for (proto::Member& member : *copy.mutable_record()->mutable_members()) member.clear_is_witness();
   add_replicas(copy);
-  lose_hosts({4, 5, 6});
   rebuild();
   EXPECT_FALSE(get_record(1).has_missing_proof());
 

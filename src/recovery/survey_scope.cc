@@ -58,22 +58,11 @@ std::set<std::string> SurveyScope::list_unsurveyed_members(
   return hosts;
 }
 
-bool SurveyScope::intersects_every_change(const proto::VolumeRecord& record) const {
-  const auto is_seen = [this](const proto::Member& member) { return is_surveyed(member); };
-  if (is_record_proven(record, is_seen)) return true;
-  if (record.witness_quorum() != 0) return false;
-  // Without witnesses, any three hosts may have stored the next change.
-  std::set<std::string> hosts = unsurveyed_hosts_;
-  for (const proto::Member& member : record.members()) {
-    if (!has_store(member)) hosts.insert(member.host());
-  }
-  return std::ssize(hosts) < kCopyCount;
-}
-
 std::optional<proto::MissingProof> SurveyScope::find_missing_data_proof(
     const proto::VersionedRecord& newest) const {
   const proto::VolumeRecord& record = newest.record();
-  if (intersects_every_change(record)) return std::nullopt;
+  const auto is_seen = [this](const proto::Member& member) { return is_surveyed(member); };
+  if (is_record_proven(record, is_seen)) return std::nullopt;
   std::set<std::string> awaited_hosts;
   for (const proto::Member& member : record.members()) {
     if (!is_possible_witness(record, member)) continue;

@@ -44,7 +44,6 @@ class SurveyScope {
       const proto::VolumeRecord& record) const;
 
  private:
-  bool intersects_every_change(const proto::VolumeRecord& record) const;
   bool intersects_every_seal(const proto::VolumeRecord& record) const;
 
   std::set<std::string> answering_hosts_;

@@ -558,6 +558,41 @@ def test_unlisted_store_returns_with_the_only_copy_of_the_cluster_id(cluster):
     assert not cluster.get_host(host)["store_failure"]
 
 
+@pytest.mark.cluster(nodes=12, replacement_delay=600)
+def test_only_volumes_with_three_absent_members_are_unproven(cluster):
+    guests = [Guest(Volume(cluster, f"db{index}", MIB, f"host{index % 12}"), f"host{index % 12}")
+              for index in range(24)]
+    for guest in guests:
+        guest.write()
+    lost_hosts = {"host2", "host5", "host9"}
+    expected_names = {guest.volume.name for guest in guests
+                      if lost_hosts <= set(list_member_hosts(guest.volume))}
+    erase_etcd(cluster)
+    cluster.kill(*lost_hosts)
+    cluster.restart("etcd")
+    report = recover_metadata(cluster, lost_hosts)
+    assert {volume["name"] for volume in report["unproven_volumes"]} == expected_names
+    for guest in guests:
+        if guest.volume.name not in expected_names:
+            guest.connect(guest.volume.attach("host0", is_forced=True))
+            guest.check_content()
+
+
+@pytest.mark.cluster(nodes=8)
+@pytest.mark.parametrize("outdated_guest", [[f"host{index}" for index in range(3, 8)]],
+                         indirect=True)
+def test_outdated_record_is_unproven_if_nobody_names_the_later_members(cluster, outdated_guest):
+    hosts = set(cluster.get_host_names())
+    former_hosts = {"host0", "host1", "host2"}
+    cluster.kill("placement", *hosts - set(outdated_guest.absent_hosts))
+    replace_etcd(cluster)
+    report = recover_metadata(cluster, former_hosts - {outdated_guest.remaining_host},
+                              ["placement", outdated_guest.remaining_host],
+                              removed_hosts=hosts - former_hosts)
+    assert [volume["may_lack_later_writes"] for volume in report["unproven_volumes"]] == [True]
+
+
+@pytest.mark.cluster(nodes=6)
 def test_recovery_with_an_intact_etcd_accepts_a_volume_with_three_online_copies(cluster):
     """G43."""
     guest = create_filled_guest(cluster, MIB)

@@ -64,8 +64,7 @@ def test_deletion_does_not_apply_to_a_generation_with_the_same_number(cluster):
     guest.volume.run("delete", "--force")
     cluster.kill("placement", *first_group)
     replace_etcd(cluster)
-    second_report = recover_metadata(cluster, first_group, ["placement", *second_group],
-                                     "--accept-unproven db")
+    second_report = recover_metadata(cluster, first_group, ["placement", *second_group])
     assert second_report["generation"] == first_report["generation"]
     guest.connect(guest.volume.attach("host0"))
     guest.write()

@@ -24,7 +24,7 @@ def stopped_cluster(request):
         assert cluster.find_crashes() == []
 
 
-def test_recovers_from_a_stored_backup(stopped_cluster):
+def test_recovers_from_a_stored_backup(stopped_cluster, request):
     cluster = stopped_cluster
 
     def is_frozen(host):
@@ -41,7 +41,9 @@ def test_recovers_from_a_stored_backup(stopped_cluster):
     cluster.wait_for_leader()
     paths = list((cluster.directory / "expected/volumes").iterdir())
     assert (report["generation"], report["volume_count"]) == (2, len(paths))
-    assert report["deleted_volumes"] == ["deleted"]
+    # Version 0.4.0 left the same markers for a deletion as for a move to other hosts.
+    is_deletion_recorded = "0.4.0" not in request.node.callspec.id
+    assert report["deleted_volumes" if is_deletion_recorded else "omitted_volumes"] == ["deleted"]
     assert cluster.run("volume show unattached")["limits"]["iops"] == 5000
     for path in paths:
         volume = StoredVolume(cluster, path.name)
