@@ -228,10 +228,26 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   // it also needed a member that is already away. A detached volume cannot exclude one, and waits
   // for it.
   bool lists_needed_offline_member() const {
-    return context_.make_layout(record_).count_members([this](const MemberView& member) {
-      return !is_exclusion_stored(*member.entry) && !inspections_.contains(member.id) &&
+    const VolumeLayout layout = context_.make_layout(record_);
+    return layout.count_members([&](const MemberView& member) {
+      const bool is_needed =
+          !is_exclusion_stored(*member.entry) || awaits_substitute_witness(layout, member);
+      return is_needed && !inspections_.contains(member.id) &&
              (record_.has_attachment() ? !member.is_reachable : member.is_dead);
     }) != 0;
+  }
+
+  // A takeover also needs an excluded witness. If no host can replace it, the cluster is too small
+  // to survive three failures without an operator, and the figure describes only the data.
+  bool awaits_substitute_witness(const VolumeLayout& layout, const MemberView& offline) const {
+    if (!offline.entry->is_witness() || offline.host->has_grant()) return false;
+    DomainUsage domains;
+    for (const MemberView& member : layout.get_members()) {
+      if (member.is_reachable) domains.add_member(*member.host);
+    }
+    return context_.hosts.find_least_loaded(domains.full, [&](const HostView& host) {
+      return host.has_space() && layout.find_member_on(host) == nullptr;
+    }) != nullptr;
   }
 
   // Such a member may have just gone offline.
