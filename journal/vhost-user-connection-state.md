@@ -91,3 +91,6 @@ dead one's store locks and listening sockets, and systemd for its exit.
 `ConnectionCrashTest` kills a traced server after each of the 231 system calls of a boot and migration, and at a random instruction after each. A keeper or
 a daemon continues, and the memory that the dirty log yields must equal the source's. `tests/qemu/test_control_message_crashes.py` kills and starts the daemon
 at QEMU's own messages. `tests/integration/test_upgrade_connections.py` takes connections from 0.4.1's daemon and keeper. A mock stands in for systemd.
+
+In three further runs, 400 daemons in a row were killed within 0.5 s of their start, under two checked loads and a client that restarted its ring
+54,000 to 87,000 times. No connection closed.

@@ -8,6 +8,7 @@ import pytest
 from bench.commands import BenchmarkError, Guest, run_interactive_load
 from tests.support.cluster import BUILD_DIRECTORY, MIB, REPOSITORY_DIRECTORY
 from tests.support.guest import connect_nbd, create_filled_guest
+from tests.support.keeper import kill_daemon_and_keeper
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S
 
@@ -141,7 +142,7 @@ def test_vhost_user_guest_resends_after_a_crash_and_detects_a_wrong_read(cluster
     with run_interactive_load(guest.make_load_command(
             "--prefill --depth 16 --read-rate 20000 --discard-rate 2000 --flush-rate 2000 "
             "--block-size 512,4KiB,64KiB --polling off")) as report:
-        cluster.kill("host0")
+        kill_daemon_and_keeper(cluster, "host0")
         cluster.restart("host0")
     assert report["reconnect_count"] >= 1
     guest.verify()

@@ -91,7 +91,7 @@ def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machi
     machine.monitor.call("cont")
     cluster.restart("host0")
     write_block(machine, "vdb", "resumed")
-    cluster.kill("host0")
+    kill_daemon_and_keeper(cluster, "host0")
     cluster.restart("host0")
     assert read_block(machine, "vdb") == "resumed"
 

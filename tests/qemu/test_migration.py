@@ -9,6 +9,7 @@ from tests.qemu.machine import FRONTENDS
 from tests.qemu.protocols import GuestCommandError
 from tests.qemu.write_load import WriteLoad, verify_file_system
 from tests.support.cluster import MIB, CommandError
+from tests.support.keeper import kill_daemon_and_keeper
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -16,8 +17,8 @@ DEVICES = ("vdb", "vdc")
 
 
 @pytest.mark.parametrize("frontend", FRONTENDS)
-def test_demo_verifies_its_data_across_migrations(frontend):
-    run_demo(frontend, migration_count=3)
+def test_demo_verifies_its_data_across_migrations(cluster, frontend):
+    run_demo(cluster, frontend, migration_count=3)
 
 
 def test_write_load_detects_the_data_of_an_earlier_round(cluster, machines):
@@ -75,19 +76,38 @@ def test_resumed_source_takes_no_unwritten_disk_from_the_running_guest(cluster, 
         write_block(destination, device, "destination")
 
 
-@pytest.mark.cluster(nodes=3)
-def test_reordered_queue_is_refused_after_a_migration_without_its_daemon(cluster, machines):
+def start_reordered_queue(cluster, machines):
+    """Pauses host2. Returns the source, the destination, and the guest's writing process."""
     guest = ClusterGuest(machines, [Volume(cluster, "db", 4 * MIB)], "vhost-user", "host0")
     source = guest.machine
     write_block(source, "vdb", "before")
     destination = guest.start_destination("host1")
     # A write waits for host2, and a later read in the same queue overtakes it.
     cluster.run("dev pause host2")
-    source.start_command("taskset 1 dd if=/dev/zero of=/dev/vdb bs=4k seek=1 count=1 oflag=direct")
+    writer_id = source.start_command(
+        "taskset 1 dd if=/dev/zero of=/dev/vdb bs=4k seek=1 count=1 oflag=direct")
     wait_until(lambda: source.run_command("cat /sys/block/vdb/inflight").split() == ["0", "1"],
                description="the write to be in flight")
     source.run_command("taskset 1 dd if=/dev/vdb of=/dev/null bs=4096 count=1 iflag=direct")
+    return source, destination, writer_id
+
+
+@pytest.mark.cluster(nodes=3)
+def test_reordered_queue_migrates_while_the_keeper_has_its_connection(cluster, machines):
+    source, destination, writer_id = start_reordered_queue(cluster, machines)
     cluster.kill("host0")
+    cluster.run("dev resume host2")
+    source.migrate_to(destination)
+    cluster.restart("host0")
+    destination.wait_for_command(writer_id)
+    assert read_block(destination, "vdb") == "before"
+    assert "is not a head" not in destination.run_command("dmesg")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_reordered_queue_is_refused_after_a_migration_without_a_connection(cluster, machines):
+    source, destination, _ = start_reordered_queue(cluster, machines)
+    kill_daemon_and_keeper(cluster, "host0")
     cluster.run("dev resume host2")
     source.send_state(destination)
     wait_until(lambda: "unfinished requests are unknown" in cluster.read_log("host1"),
