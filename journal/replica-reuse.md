@@ -38,7 +38,10 @@ Four files decided whether a copy could be destroyed, three with their own probe
 `copy_destruction.h`. The rule that accepted two copies is gone. The check before a format asked members one after another, for
 2 s each; it now asks them at once.
 
-## Failure
+## Failures
+
+One run under load copied 312 MiB instead of 161. The replica had become a spare milliseconds after a full member's death, and the owner's cached
+report of that member trimmed it. A trim now needs reports that were requested after the spare's listing.
 
 The rename first awaited its durability with a flush of the replica. In one of 1,000 simulator seeds, the checker took that flush for a promise
 of an old tail, which the first heartbeat then dropped. It now awaits the log, as a deletion does.

@@ -15,15 +15,20 @@ class ReplicaReuseTest : public IdleClusterFixture {
     simulation->get_operator().remove_host(host.get_name());
   }
 
-  // `first_peer` is down. Leaves it as the only target of a repair, and still down.
-  void replace_first_peer_and_lose_second() {
+  // `first_peer` is down, and stays down.
+  void replace_first_peer() {
     ASSERT_NO_FATAL_FAILURE(remove_stopped_host(*first_peer));
     ASSERT_TRUE(wait_for_role(*first_peer, proto::ROLE_UNSPECIFIED));
     ASSERT_TRUE(write_block(*owner));
     ASSERT_TRUE(simulation->run_for(1s));
+    simulation->get_operator().set_draining(first_peer->get_name(), false);
+  }
+
+  // Leaves `first_peer` as the only target of a repair.
+  void replace_first_peer_and_lose_second() {
+    ASSERT_NO_FATAL_FAILURE(replace_first_peer());
     second_peer->get_process().crash();
     ASSERT_NO_FATAL_FAILURE(remove_stopped_host(*second_peer));
-    simulation->get_operator().set_draining(first_peer->get_name(), false);
   }
 
   bool wait_for_role(const Host& host, proto::Role role) {
@@ -52,6 +57,20 @@ TEST_P(ReplicaReuseTest, RepairKeepsTheRetainedBlocksThroughout) {
   EXPECT_TRUE(
       cluster->environment.etcd.read_prefix(metadata::get_tombstone_prefix(first_peer->get_name()))
           .empty());
+  check_recovery_after_healing();
+}
+
+TEST_P(ReplicaReuseTest, CachedReportOfAFailedMemberDoesNotTrimAReusedReplica) {
+  first_peer->get_process().crash();
+  ASSERT_NO_FATAL_FAILURE(replace_first_peer());
+  second_peer->get_process().pause();
+  first_peer->start_daemon();
+  ASSERT_TRUE(wait_for_role(*first_peer, proto::ROLE_SPARE));
+  ASSERT_TRUE(simulation->run_for(5s));
+  if (get_returning_store().get_replicas().at(0)->get_coverage().get_complete_through() ==
+      Sequence())
+    cluster->environment.report_violation("third copy trimmed");
+  second_peer->get_process().resume();
   check_recovery_after_healing();
 }
 

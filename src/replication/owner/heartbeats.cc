@@ -48,6 +48,7 @@ bool Heartbeats::is_direct_successor_stored() const {
 void Heartbeats::request_heartbeat(MemberLink& link) {
   link.session.is_heartbeat_requested = link.session.is_heartbeat_running;
   if (std::exchange(link.session.is_heartbeat_running, true)) return;
+  if (link.first_round == 0) link.first_round = round_;
   const proto::HeartbeatRequest request = make_request(link);
   highest_trim_ = std::max(highest_trim_, Sequence(request.trim_through()));
   link.channel->call(rpc::kHeartbeat, request, kHeartbeatTimeout,
@@ -87,7 +88,10 @@ proto::HeartbeatRequest Heartbeats::make_request(const MemberLink& link) const {
     request.set_confirm_through(link.session.confirm_through.value());
   }
   if (link.is_spare()) {
-    request.set_trim_through(get_complete_through().value());
+    // A new spare may reuse a retained replica, which a report from before its listing must not
+    // drop.
+    const Sequence through = find_trim_sequence(links_.list_evidence(link.first_round));
+    request.set_trim_through(through.value());
     if (link.session.report && link.session.report->is_damaged) {
       *request.mutable_fill() = make_fill_order(link);
       request.mutable_fill()->clear_through_sequence();

@@ -67,6 +67,7 @@ struct MemberLink {
   MemberMask bit = 0;
   MemberMask domain_members = 0;  // Those in its failure domain.
   bool is_local = false;
+  uint64_t first_round = 0;   // Of the first heartbeat that it was sent.
   bool is_suspended = false;  // A swap that removes or excludes the member may be applied.
   // A quorum of witnesses has stored its addition, or the end of its exclusion.
   bool is_announced = false;
