@@ -139,6 +139,7 @@ void store_commit_epoch(Replica& replica, Epoch epoch) {
 
 void store_confirmation(Replica& replica, uint64_t boot_count) {
   proto::VersionedRecord stored = decode_label(replica.get_label());
+  if (boot_count <= stored.confirmed_boot_count()) return;
   stored.set_confirmed_boot_count(boot_count);
   replica.set_label(stored.SerializeAsString());
 }
