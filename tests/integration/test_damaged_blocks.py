@@ -1,5 +1,7 @@
 """Damage costs only the blocks that have no intact copy."""
 
+import time
+
 import nbd
 import pytest
 
@@ -67,6 +69,24 @@ def test_spare_repairs_its_damaged_block(cluster):
 
 
 @pytest.mark.cluster(nodes=4)
+def test_read_uses_the_only_intact_copy_on_a_connected_spare(cluster):
+    """W67: the read itself detects the damage, so no repair precedes it."""
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    lost_host, other_host = guest.volume.get_remote_hosts()
+    time.sleep(11)  # Release 0.4.1 waited for a spare during the first 10 s of its connection.
+    cluster.run("dev pause placement")  # It would promote the spare.
+    cluster.kill(lost_host)
+    guest.write()
+    guest.write(BLOCK_BYTES)  # It carries the commit point of the first.
+    cluster.run(f"dev wipe {lost_host}")
+    cluster.run(f"dev restart {lost_host}")
+    for host in "host0", other_host:
+        corrupt_block(guest, host, 0)
+    time.sleep(3)  # The owner reconnects, and learns that the store is lost.
+    guest.check_range(0, 2 * BLOCK_BYTES)
+
+
 @pytest.mark.cluster(nodes=4)
 def test_read_waits_for_the_repair_from_a_spare_that_has_returned(cluster):
     """W67"""

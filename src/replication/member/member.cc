@@ -146,11 +146,15 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
   const Sequence min_version = replica_.get_coverage().find_last_gap(chunk, commit_point);
   if (min_version != Sequence()) fill_target_.prioritize_chunk(chunk);
   const Instant start_time = context_.host.loop.get_time();
+  // A block index has 32 bits, which keeps the captures within the size that needs no allocation.
   replica_.read_blocks(
       blocks, min_version, ReadPriority::kGuest,
       lifetime_.guard(
-          [this, start_time, is_shared = record_activity(start_time),
+          [this, start_time, block = static_cast<uint32_t>(query.first_block.value()),
+           is_one_block = query.block_count == 1, is_shared = record_activity(start_time),
            responder = std::move(responder)](IoError error, const BlockData& result) mutable {
+            if (error == IoError::kDamaged && is_one_block)
+              return report_damaged_version(BlockIndex(block), std::move(responder));
             if (error != IoError::kNone) return responder.fail(convert_to_status(error));
             if (result.stored_mask != 0) {
               context_.copy_rate.record_guest_request(start_time);
@@ -159,6 +163,19 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
             responder.reply({view_struct(ReadReply{std::ranges::max(result.versions), is_shared}),
                              result.data});
           }));
+}
+
+// Replies with the block's current version and without data.
+void Member::report_damaged_version(BlockIndex block, rpc::Responder responder) {
+  const Sequence min_version =
+      replica_.get_coverage().find_last_gap(get_chunk(block), replica_.get_commit_point());
+  replica_.list_blocks(
+      {block, block + 1}, std::max(min_version, Sequence(1)),
+      [responder = std::move(responder)](IoError error, const BlockListing& listing) mutable {
+        if (error != IoError::kNone) return responder.fail(convert_to_status(error));
+        if (listing.runs.empty()) return responder.fail(convert_to_status(IoError::kDamaged));
+        responder.reply({view_struct(ReadReply{listing.runs.front().version}), Bytes()});
+      });
 }
 
 void Member::read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder) {

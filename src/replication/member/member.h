@@ -65,6 +65,7 @@ class Member {
   void confirm_replica();
   bool lacks_space() const;
   void read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
+  void report_damaged_version(BlockIndex block, rpc::Responder responder);
   void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void close_epochs(const proto::HeartbeatRequest& request);
   void trim_spare(Sequence through);

@@ -144,7 +144,6 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
     return listener_.handle_link_failure(link, absl::UnavailableError("it has restarted"));
   }
   const bool is_first_report = !session.report;
-  if (is_first_report) session.first_report_time = loop_.get_time();
   if (!session.has_applied_ends || session.report->boot_count != report.boot_count) {
     session.confirm_through = stream_.get_last_sequence();
   }

@@ -36,7 +36,6 @@ struct MemberLink {
     bool is_timing_append = false;  // The one sent at `timed_append_time` is unanswered.
 
     std::optional<ReplicaReport> report;
-    Instant first_report_time;
     uint64_t report_round = 0;  // The round in which `report` was requested.
     // `report` shows every sequence that the stream had passed when it was requested.
     bool is_complete = false;

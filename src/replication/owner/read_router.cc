@@ -10,14 +10,15 @@ namespace {
 // Local reads of holes complete without I/O, so a limit in flight does not bound an iteration.
 constexpr uint64_t kMaxIterationReadBytes = 256 * kKiB;
 constexpr Duration kReadRetryDelay = 20ms;
-// Covers three attempts of a fill at a damaged block.
-constexpr Duration kSpareRepairTimeout = 10s;
 
 uint64_t get_cost_bytes(const ReadQuery& query) {
   return (query.kind == ReadKind::kData ? query.block_count : 1) * kBlockBytes;
 }
 
-bool is_readable(const MemberLink& link) { return link.is_streaming() && !link.is_spare(); }
+bool is_readable(const MemberLink& link, Sequence damaged_version) {
+  return link.is_spare() ? link.session.report && damaged_version != Sequence()
+                         : link.is_streaming();
+}
 
 }  // namespace
 
@@ -101,7 +102,7 @@ void ReadRouter::forget_members(MemberMask members) {
   }
 }
 
-MemberLink* ReadRouter::choose_member(MemberMask tried, Instant now) {
+MemberLink* ReadRouter::choose_member(const Read& read, Instant now) {
   // A member that is stalled accumulates unanswered appends, and so is avoided.
   const auto get_cost = [&](const MemberLink& link) {
     return std::tuple(get_state(link.bit).is_avoided(now), !link.is_local, !link.is_full(),
@@ -109,7 +110,8 @@ MemberLink* ReadRouter::choose_member(MemberMask tried, Instant now) {
   };
   MemberLink* best = nullptr;
   for (const auto& link : links_) {
-    if ((link->bit & tried) != 0 || !is_readable(*link) || !get_state(link->bit).has_capacity()) {
+    if ((link->bit & read.tried) != 0 || !is_readable(*link, read.damaged_version) ||
+        !get_state(link->bit).has_capacity()) {
       continue;
     }
     if (best == nullptr || get_cost(*link) < get_cost(*best)) best = link.get();
@@ -119,10 +121,15 @@ MemberLink* ReadRouter::choose_member(MemberMask tried, Instant now) {
 
 void ReadRouter::send_read(ReadId id, Instant now) {
   Read& read = reads_[id.slot];
-  MemberLink* link = choose_member(read.tried, now);
+  MemberLink* link = choose_member(read, now);
   if (link == nullptr || !lease_.is_valid()) return postpone_read(id);
-  const Attempt attempt{
-      id, now, get_cost_bytes(read.query), link->bit, read.unanswered, link->is_local};
+  const Attempt attempt{id,
+                        now,
+                        get_cost_bytes(read.query),
+                        link->bit,
+                        read.unanswered,
+                        link->is_local,
+                        link->is_spare()};
   read.send_time = now;
   read.tried |= link->bit;
   read.unanswered |= link->bit;
@@ -131,7 +138,9 @@ void ReadRouter::send_read(ReadId id, Instant now) {
   if (!hedge_timer_.is_running()) {
     hedge_timer_.start(hedge_policy_.get_delay(), [this] { hedge_late_reads(); });
   }
-  const ReadRequest request{stream_.make_header(*link), read.query};
+  ReadRequest request{stream_.make_header(*link), read.query};
+  // No later write has changed the block, so the spare needs no coverage above its version.
+  if (attempt.is_spare) request.header.commit_point = read.damaged_version;
   link->channel->call_raw(rpc::kRead, {view_struct(request)}, rpc::kNoTimeout,
                           lifetime_.guard([this, slot = attempts_.insert(attempt)](
                                               const absl::Status& status, rpc::Payload reply) {
@@ -149,16 +158,24 @@ void ReadRouter::handle_reply(const Attempt& attempt, const absl::Status& status
   read->unanswered &= ~attempt.member;
   const auto header = consume_struct<ReadReply>(reply.body);
   // A version above the commit point was committed by a later epoch, whose takeover has begun.
-  if (status.ok() && header && header->max_version <= stream_.get_commit_point() &&
-      read->query.is_valid_result(reply.data) && lease_.is_valid()) {
+  const bool is_current =
+      status.ok() && header && header->max_version <= stream_.get_commit_point();
+  const bool is_trimmed =
+      is_current && attempt.is_spare && header->max_version < read->damaged_version;
+  if (is_current && !is_trimmed && read->query.is_valid_result(reply.data) && lease_.is_valid()) {
     record_answer(*read, attempt, now);
     if (header->is_shared != 0) share_.record_sharing();
     return finish_read(attempt.read.slot, IoError::kNone, reply.data);
   }
-  read->failed |= attempt.member;
+  const bool has_only_version = is_current && reply.data.empty();
+  if (has_only_version && !attempt.is_spare && read->damaged_version == Sequence())
+    read->damaged_version = header->max_version;
+  read->failed &= ~attempt.member;
   read->damaged &= ~attempt.member;
-  if (absl::IsDataLoss(status)) {
-    read->damaged |= attempt.member;
+  if (has_only_version || absl::IsDataLoss(status)) read->damaged |= attempt.member;
+  // A failed connection or an expired lease is no evidence about the member's copy.
+  if ((read->damaged & attempt.member) != 0 || is_trimmed || absl::IsOutOfRange(status)) {
+    read->failed |= attempt.member;
     if (is_damaged_everywhere(*read)) return finish_read(attempt.read.slot, IoError::kDamaged, {});
   }
   send_read(attempt.read, now);
@@ -179,17 +196,12 @@ bool ReadRouter::is_damaged_everywhere(const Read& read) const {
   const MemberMask lost = links_.select(
       [](const MemberLink& link) { return link.is_reported_lost && !link.is_streaming(); });
   const MemberMask full = links_.select([](const MemberLink& link) { return link.is_full(); });
-  // An incoming member that is unreachable may have the only intact copy.
-  const MemberMask candidates =
-      links_.select([](const MemberLink& link) { return !link.is_spare(); });
-  // A spare answers no read, but a fill can copy the block from it.
-  const MemberMask awaited_spares = links_.select([this](const MemberLink& link) {
-    const MemberLink::Session& session = link.session;
-    return link.is_spare() && (!session.report || (!session.report->is_empty() &&
-                                                   loop_.get_time() < session.first_report_time +
-                                                                          kSpareRepairTimeout));
+  // An incoming member or a spare may have the only intact copy. The caller repeats a failed read
+  // of several blocks for each block, which yields the version that a spare needs.
+  const MemberMask candidates = links_.select([&read](const MemberLink& link) {
+    return !link.is_spare() || !link.session.report || read.damaged_version != Sequence();
   });
-  return (awaited_spares & ~lost) == 0 && (full & ~lost & ~read.damaged) == 0 &&
+  return read.damaged != 0 && (full & ~lost & ~read.damaged) == 0 &&
          (candidates & ~lost & ~read.failed) == 0;
 }
 

@@ -12,6 +12,7 @@ namespace remora {
 
 // An owner's reads. Tries the local replica, then the others: a member answers only if it can show
 // that its blocks are current at the commit point. The lease is checked after the data is read.
+// A spare cannot show that, so it is asked only for a version that a damaged member has reported.
 //
 // A read has no timeout. If a member is late, the next is asked too, and the first answer counts.
 class ReadRouter final : public BlockReader {
@@ -35,9 +36,10 @@ class ReadRouter final : public BlockReader {
     Instant start_time;
     Instant send_time;  // Of the last attempt.
     MemberMask unanswered = 0;
-    MemberMask tried = 0;  // Includes `unanswered`.
-    MemberMask failed = 0;
+    MemberMask tried = 0;   // Includes `unanswered`.
+    MemberMask failed = 0;  // Have answered that they cannot supply the blocks.
     MemberMask damaged = 0;
+    Sequence damaged_version{};  // The current version of a single block, from a damaged member.
     bool is_waiting = false;
   };
   using Slot = SlotPool<Read>::Slot;
@@ -54,13 +56,14 @@ class ReadRouter final : public BlockReader {
     MemberMask member = 0;           // Zero once the member has been removed.
     MemberMask earlier_members = 0;  // Had not answered when this was sent.
     bool is_local = false;
+    bool is_spare = false;
   };
 
   // Returns null if the read has finished.
   Read* find_read(ReadId id);
   // Of the lowest bit of `member`.
   MemberReadState& get_state(MemberMask member);
-  MemberLink* choose_member(MemberMask tried, Instant now);
+  MemberLink* choose_member(const Read& read, Instant now);
   void start_reads();
   void finish_read(Slot slot, IoError error, Bytes result);
   void send_read(ReadId id, Instant now);
