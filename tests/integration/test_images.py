@@ -148,6 +148,19 @@ def test_import_recognizes_variants_of_documents_and_sector_sizes(cluster, tmp_p
         assert transfer_image(cluster, "import", f"v{index}", path)["size_bytes"] == len(content)
 
 
+@pytest.mark.parametrize("sector_bytes", [512, 4096])
+def test_import_infers_the_sector_size_of_an_mbr(cluster, tmp_path, sector_bytes):
+    """L52"""
+    path = tmp_path / "disk.img"
+    mbr = struct.pack("<450xB3xII48xH", 0x83, MIB // sector_bytes, 15 * MIB // sector_bytes, 0xaa55)
+    path.write_bytes(mbr.ljust(16 * MIB, b"\0"))
+    run_tool("mkfs.ext4", "-F", "-b", "4096", "-E", f"offset={MIB},nodiscard", path, "15M")
+    assert transfer_image(cluster, "import", "whole", path)["size_bytes"] == 16 * MIB
+    os.truncate(path, 8 * MIB)
+    with pytest.raises(CommandError, match="truncated.*partition"):
+        transfer_image(cluster, "import", "truncated", path)
+
+
 @pytest.mark.sanitized
 def test_import_refuses_a_truncated_image(cluster, tmp_path):
     source = tmp_path / "source"

@@ -108,8 +108,36 @@ const char* describe_file_type(const std::string& path, std::string_view header)
   return describe_markup(header);
 }
 
-// `header` holds the first two sectors. The offset of a GPT's header is the sector size. An MBR
-// does not record that size, so its check assumes the smallest.
+// Offsets count from the start of a partition.
+constexpr auto kPartitionSignatures = std::to_array<Signature>({
+    {"FAT, NTFS or an extended partition", "\x55\xaa", 510},
+    {"ext4", "\x53\xef", 1080},
+    {"XFS", "XFSB"},
+    {"Btrfs", "_BHRfS_M", 65600},
+    {"LVM", "LABELONE", 512},
+    {"LUKS", "LUKS\xba\xbe"},
+    {"swap", "SWAPSPACE2", 4086},
+});
+
+// An MBR does not record its sector size. Returns the one at which a partition begins with a known
+// signature, or else the smallest.
+absl::StatusOr<uint64_t> infer_sector_bytes(const ImageFile& file,
+                                            const std::vector<uint64_t>& first_sectors) {
+  for (const uint64_t sector_bytes : {uint64_t{kSectorBytes}, uint64_t{kMaxSectorBytes}}) {
+    for (const uint64_t first_sector : first_sectors) {
+      for (const Signature& signature : kPartitionSignatures) {
+        REMORA_ASSIGN_OR_RETURN(
+            const std::string magic,
+            file.read_range(first_sector * sector_bytes + signature.offset_bytes,
+                            signature.magic.size()));
+        if (magic == signature.magic) return sector_bytes;
+      }
+    }
+  }
+  return kSectorBytes;
+}
+
+// `header` holds the first two sectors. The offset of a GPT's header is the sector size.
 absl::Status check_partitions(const ImageFile& file, std::string_view header) {
   for (size_t sector_bytes = kSectorBytes; sector_bytes <= kMaxSectorBytes; sector_bytes *= 2) {
     if (!header.substr(sector_bytes).starts_with("EFI PART")) continue;
@@ -118,15 +146,18 @@ absl::Status check_partitions(const ImageFile& file, std::string_view header) {
   }
   if (header.substr(510, 2) != "\x55\xaa") return absl::OkStatus();
   uint64_t end_sector = 0;
+  std::vector<uint64_t> first_sectors;
   for (size_t entry_offset = 446; entry_offset < 510; entry_offset += 16) {
     // An invalid boot flag shows a file system's boot sector, which has the signature of an MBR.
     if ((header[entry_offset] & 0x7f) != 0) return absl::OkStatus();
     if (header[entry_offset + 4] == 0) continue;  // The entry is unused.
     const uint64_t first_sector = load_value<uint32_t>(header, entry_offset + 8);
+    first_sectors.push_back(first_sector);
     end_sector =
         std::max(end_sector, first_sector + load_value<uint32_t>(header, entry_offset + 12));
   }
-  return file.check_end("a partition", end_sector * kSectorBytes);
+  REMORA_ASSIGN_OR_RETURN(const uint64_t sector_bytes, infer_sector_bytes(file, first_sectors));
+  return file.check_end("a partition", end_sector * sector_bytes);
 }
 
 // Names and offsets follow QEMU's specification of qcow2. `qemu-img check` does not suffice: it
