@@ -202,6 +202,8 @@ void GenerationGuard::handle_result(Request request, TransactionResult result) {
     generation = decode_generation(result.current.back());
     result.current.pop_back();
   }
+  if (pending_freeze_ && pending_freeze_->revision == generation.revision)
+    generation = *pending_freeze_;
   result.revision = tag_revision(generation.record.number(), result.revision);
   for (KeyValue& entry : result.current) {
     entry.revision = tag_revision(generation.record.number(), entry.revision);
@@ -252,6 +254,7 @@ void GenerationGuard::freeze_generation(Versioned<proto::Generation>& generation
                                         const std::string& cause) {
   generation.record.set_cause(fmt::format("{} found that {}", daemon_name_, cause));
   generation.record.set_is_frozen(true);
+  pending_freeze_ = generation;
   write_freeze(generation);
 }
 
@@ -261,7 +264,7 @@ void GenerationGuard::write_freeze(const Versioned<proto::Generation>& generatio
       {.conditions = {{kGenerationKey, generation.revision}},
        .puts = {{kGenerationKey, encode_value(generation.record)}}},
       lifetime_.guard([this, generation](const absl::StatusOr<TransactionResult>& result) {
-        if (result.ok()) return;
+        if (result.ok()) return pending_freeze_.reset();
         freeze_timer_.start(kPollInterval, [this, generation] { write_freeze(generation); });
       }));
 }

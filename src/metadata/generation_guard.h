@@ -2,6 +2,7 @@
 
 #include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -90,6 +91,8 @@ class GenerationGuard final : public KeyValueStore {
   const std::string daemon_name_;
   Callback<void()> on_disruption_;
   Versioned<proto::Generation> generation_;  // With etcd's own revision.
+  // Replaces the generation of the same revision until etcd has answered write_freeze().
+  std::optional<Versioned<proto::Generation>> pending_freeze_;
   uint64_t required_generation_ = 0;
   Revision newest_revision_ = 0;  // Of the linearizable results.
   absl::Status status_;

@@ -76,6 +76,24 @@ TEST_F(GenerationGuardTest, FreezesARestoredEtcdWhoseRevisionShowsNothing) {
   EXPECT_TRUE(is_frozen());
 }
 
+// L72.
+TEST_F(GenerationGuardTest, RefusesARolledBackEtcdBeforeTheFreezeIsWritten) {
+  const Revision revision = put("a", "old");
+  const sim::KeyValueService::Backup backup = etcd.take_backup();
+  put("a", "new");
+  ASSERT_TRUE(read("a").ok());
+  etcd.restore_backup(backup);
+  store.delay_next_put(kGenerationKey, 1h);
+  guard.read("a", [&](const auto& entry) {
+    EXPECT_FALSE(entry.ok());
+    put("b");  // Another writer advances the revision, which hides the rollback.
+  });
+  scheduler.run_for(500ms);
+  ASSERT_FALSE(is_frozen());
+  EXPECT_FALSE(swap("a", revision).ok());
+  EXPECT_EQ(etcd.read("a").value, "old");
+}
+
 TEST_F(GenerationGuardTest, HidesAnEmptyEtcdFromWatchesUntilTheNextGeneration) {
   put("a");
   std::vector<WatchUpdate> updates;
