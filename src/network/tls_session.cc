@@ -15,7 +15,9 @@ constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 
 absl::Status make_tls_error() {
   // In TLS 1.3, a client learns of its certificate's rejection only after its handshake.
-  const bool is_rejected = ERR_GET_REASON(ERR_peek_error()) == SSL_R_TLSV1_ALERT_UNKNOWN_CA;
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  const bool is_rejected =
+      reason == SSL_R_TLSV1_ALERT_UNKNOWN_CA || reason == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED;
   const absl::Status error =
       absl::UnavailableError("TLS connection failed: " + consume_openssl_error());
   return is_rejected ? set_reason(error, kCertificateRejected) : error;

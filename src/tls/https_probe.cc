@@ -4,9 +4,9 @@
 #include <fmt/core.h>
 #include <openssl/err.h>
 
+#include <array>
 #include <csignal>
 #include <ctime>
-#include <string_view>
 
 #include "base/status_macros.h"
 #include "tls/tls_context.h"
@@ -16,7 +16,12 @@ namespace {
 
 constexpr int kTimeoutSeconds = 5;
 constexpr int kPollIntervalMilliseconds = 10;
-constexpr std::string_view kRequest = "GET /version HTTP/1.0\r\n\r\n";
+constexpr size_t kMaxResponseBytes = size_t{16} << 20;
+
+struct Exchange {
+  std::string server_key_id;  // Empty if the handshake has failed.
+  std::string response;       // Empty if the server has not answered.
+};
 
 // Repeats `operation` while the non-blocking `bio` asks for that. Returns whether it succeeded.
 template <class Operation>
@@ -33,9 +38,8 @@ absl::StatusOr<bool> complete_operation(BIO* bio, const std::string& endpoint,
   return true;
 }
 
-// Returns whether the server has answered. Sets `server_key_id` after the handshake.
-absl::StatusOr<bool> probe_server(const std::string& endpoint, const TlsFiles& files,
-                                  std::string& server_key_id) {
+absl::StatusOr<Exchange> probe_server(const std::string& endpoint, const TlsFiles& files,
+                                      const std::string& path = "/version") {
   REMORA_ASSIGN_OR_RETURN(TlsContext context, TlsContext::load(files));
   // OpenSSL's socket writes raise SIGPIPE.
   const absl::Cleanup restore_state = [handler = std::signal(SIGPIPE, SIG_IGN)] {
@@ -56,32 +60,48 @@ absl::StatusOr<bool> probe_server(const std::string& endpoint, const TlsFiles& f
   SSL_set_quiet_shutdown(connection.get(), 1);
   const std::unique_ptr<BIO, decltype(&BIO_free_all)> tls(BIO_new(BIO_f_ssl()), BIO_free_all);
   BIO_set_ssl(tls.get(), connection.get(), BIO_NOCLOSE);
+  const std::string request = fmt::format("GET {} HTTP/1.0\r\n\r\n", path);
   const auto send_request = [&] {
-    return BIO_write(tls.get(), kRequest.data(), static_cast<int>(kRequest.size()));
+    return BIO_write(tls.get(), request.data(), static_cast<int>(request.size()));
   };
   REMORA_ASSIGN_OR_RETURN(const bool is_sent,
                           complete_operation(tls.get(), endpoint, send_request));
-  if (!is_sent) return false;
-  server_key_id = get_key_id(SSL_get0_peer_certificate(connection.get()));
+  if (!is_sent) return Exchange();
+  Exchange exchange{get_key_id(SSL_get0_peer_certificate(connection.get())), ""};
   // In TLS 1.3, the client's handshake ends before the server has checked its certificate.
-  char first_byte = 0;
-  return complete_operation(tls.get(), endpoint,
-                            [&] { return BIO_read(tls.get(), &first_byte, 1); });
+  const auto read_part = [&] {
+    std::array<char, 4096> buffer{};
+    const int size_bytes = BIO_read(tls.get(), buffer.data(), buffer.size());
+    if (size_bytes > 0) exchange.response.append(buffer.data(), size_bytes);
+    return size_bytes;
+  };
+  while (exchange.response.size() < kMaxResponseBytes) {
+    REMORA_ASSIGN_OR_RETURN(const bool has_read,
+                            complete_operation(tls.get(), endpoint, read_part));
+    if (!has_read) break;
+  }
+  return exchange;
 }
 
 }  // namespace
 
 absl::StatusOr<bool> is_client_accepted(const std::string& endpoint, const TlsFiles& files) {
-  std::string server_key_id;
-  return probe_server(endpoint, files, server_key_id);
+  REMORA_ASSIGN_OR_RETURN(const Exchange exchange, probe_server(endpoint, files));
+  return !exchange.response.empty();
 }
 
 absl::StatusOr<std::string> fetch_server_key_id(const std::string& endpoint,
                                                 const TlsFiles& files) {
-  std::string server_key_id;
-  REMORA_RETURN_IF_ERROR(probe_server(endpoint, files, server_key_id).status());
-  if (server_key_id.empty()) return absl::UnavailableError(endpoint + " fails the TLS handshake");
-  return server_key_id;
+  REMORA_ASSIGN_OR_RETURN(const Exchange exchange, probe_server(endpoint, files));
+  if (exchange.server_key_id.empty())
+    return absl::UnavailableError(endpoint + " fails the TLS handshake");
+  return exchange.server_key_id;
+}
+
+absl::StatusOr<std::string> fetch_https_response(const std::string& endpoint, const TlsFiles& files,
+                                                 const std::string& path) {
+  REMORA_ASSIGN_OR_RETURN(const Exchange exchange, probe_server(endpoint, files, path));
+  return exchange.response;
 }
 
 }  // namespace remora

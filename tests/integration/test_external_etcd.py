@@ -10,7 +10,6 @@ from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError
 from tests.support.deployment import create_deployment
 from tests.support.etcd import run_etcdctl
 from tests.support.guest import create_filled_guest, run_tool
-from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 HOSTS = ["host0", "host1", "host2"]
@@ -45,6 +44,13 @@ class ExternalEtcd:
             f"--advertise-client-urls=https://{self.address}", f"--trusted-ca-file={trusted_path}",
             f"--cert-file={self.certificates}/server.crt", "--enable-grpc-gateway=false",
             f"--key-file={self.certificates}/server.key", *options])
+        self._wait_until_ready()
+
+    def restart(self):
+        self.deployment.restart("etcd")
+        self._wait_until_ready()
+
+    def _wait_until_ready(self):
         wait_until(lambda: self.run("tenant", "put /tenant/key value").returncode == 0)
 
     def enable_authentication(self):
@@ -158,7 +164,7 @@ def test_rotation_waits_until_etcd_trusts_the_new_authority(etcd):
     administrator.run("cluster rotate-authority finish")
 
 
-def test_revocation_is_complete_once_etcd_has_the_crl(etcd):
+def test_revocation_is_complete_once_etcd_has_the_crl_and_has_restarted(etcd):
     """A7."""
     administrator = etcd.deployment.administrator
     certificates = administrator.directory / "certificates"
@@ -169,6 +175,9 @@ def test_revocation_is_complete_once_etcd_has_the_crl(etcd):
         administrator.run("cluster revoke host0")
     etcd.deployment.kill("etcd")
     etcd.start(certificates / "ca.crt", options=[f"--client-crl-file={certificates}/etcd.crl"])
+    with pytest.raises(CommandError, match="incomplete.*restart the members"):
+        administrator.run("cluster revoke host0")
+    etcd.restart()
     assert administrator.run("cluster revoke host0")["is_refused_by_etcd"]
 
 
@@ -185,9 +194,13 @@ def test_revocation_is_incomplete_after_an_overwrite_of_the_crl_without_a_restar
     connection = connect_to_etcd(etcd.address, etcd.certificates / "ca.crt",
                                  credentials / "certificates/host0")
     assert is_connection_served(connection)
-    is_complete = administrator.run("cluster revoke host0 --force")["is_refused_by_etcd"]
-    with expect_bug("A7"):
-        assert not (is_complete and is_connection_served(connection))
+    for _ in range(2):
+        with pytest.raises(CommandError, match="incomplete.*restart the members"):
+            administrator.run("cluster revoke host0")
+    assert is_connection_served(connection)
+    etcd.restart()
+    assert administrator.run("cluster revoke host0")["is_complete"]
+    assert not is_connection_served(connection)
 
 
 def test_etcd_with_its_own_certificates_permits_rotation_but_confirms_no_revocation(etcd):

@@ -11,7 +11,6 @@ from tests.support.cluster import MIB, Cluster, CommandError
 from tests.support.deployment import create_deployment, start_cluster
 from tests.support.etcd import run_etcdctl
 from tests.support.guest import create_filled_guest, run_load, run_tool
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -282,12 +281,37 @@ def test_commands_refuse_a_revoked_server_certificate(deployment):
             caller.run("volume list")
 
 
-def test_client_without_an_update_refuses_a_revoked_server_certificate(deployment):
-    """N47: a client learns of revocations only from `cluster install`."""
-    client = Cluster(deployment.issue("client alice --role read-only"))
+def test_revoked_server_executes_no_command_of_a_client_without_an_update(deployment):
+    """N47: the client still accepts the server, but etcd and the hosts do not."""
+    client = Cluster(deployment.issue("client alice --role administrator"))
     revoke_running_placement_service(deployment)
-    with expect_bug("N47", pytest.fail.Exception), pytest.raises(CommandError, match="revoked"):
-        client.run("volume list")
+    update_etcd(deployment)
+    with pytest.raises(CommandError):
+        client.run("volume create db --size 1MiB")
+    deployment.install_credentials("placement0")
+    deployment.restart("placement0")
+    deployment.wait_until_up("host0")
+    assert client.run("volume list")["volumes"] == []
+
+
+def test_revocation_is_incomplete_while_a_daemon_has_not_loaded_it(network_namespace, deployment):
+    """A7: the host accepts the key for as long as it is cut off from etcd."""
+    administrator = deployment.administrator
+    deployment.issue("client alice --role administrator")
+    group_id = 61000
+    deployment.restart("host0", group_id)
+    deployment.wait_until_up("host0")
+    config = tomllib.loads((administrator.directory / "cluster.toml").read_text())
+    port = config["etcd_endpoints"][0].split(":")[1]
+    run_tool("nft", "add table inet watch; "
+             "add chain inet watch output { type filter hook output priority 0; }; "
+             f"add rule inet watch output meta skgid {group_id} tcp dport {port} drop")
+    restart_etcd(deployment)  # Ends the watch, whose events would still arrive.
+    administrator.wait_for_leader()
+    with pytest.raises(CommandError, match="incomplete: etcd has not delivered it to .*host0"):
+        administrator.run("cluster revoke alice")
+    run_tool("nft", "delete table inet watch")
+    wait_until(lambda: administrator.run("cluster revoke alice --force")["is_complete"])
 
 
 def test_unreachable_running_host_prevents_revocation_and_rotation(network_namespace, deployment):

@@ -6,9 +6,12 @@
 #include <list>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "base/status_macros.h"
 #include "cli/client/placement_client.h"
+#include "cli/setup/etcd_certificate_probe.h"
+#include "etcd/access_control.h"
 #include "etcd/etcd_store.h"
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
@@ -23,6 +26,8 @@ namespace {
 
 constexpr size_t kMaxHostCount = 100000;
 constexpr Duration kProbeTimeout = 10s;
+constexpr Duration kRevocationTimeout = 3s;
+constexpr Duration kRevocationPollInterval = 100ms;
 // One thread does all handshakes, and each must finish within the channel's timeout.
 constexpr size_t kMaxParallelProbes = 64;
 
@@ -84,19 +89,22 @@ absl::Status check_daemons_are_stopped(const AuthorityDirectory& authority,
                   format_count(descriptions.size(), "daemon"), absl::StrJoin(descriptions, ", ")));
 }
 
-}  // namespace
+struct ProbeResults {
+  std::vector<std::string> accepting_daemons;
+  std::vector<std::string> certificate_errors;
+  std::vector<FailedProbe> unreachable_daemons;
+};
 
-absl::Status check_daemon_certificates(const AuthorityDirectory& authority, const TlsFiles& client,
-                                       const std::vector<std::string>& refused_key_ids,
-                                       bool ignores_unreachable) {
+absl::StatusOr<ProbeResults> probe_daemons(const AuthorityDirectory& authority,
+                                           const TlsFiles& client,
+                                           const std::vector<std::string>& refused_key_ids) {
   REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
   REMORA_ASSIGN_OR_RETURN(const NamesByAddress daemons, list_daemons(*reactor, authority));
   const auto revocations = std::make_shared<RevocationList>();
   for (const std::string& key_id : refused_key_ids) revocations->revoke_key(key_id);
   REMORA_ASSIGN_OR_RETURN(const auto network, create_network(*reactor, client, revocations));
 
-  std::vector<std::string> errors;
-  std::vector<FailedProbe> unreachable_daemons;
+  ProbeResults results;
   for (auto daemon = daemons.begin(); daemon != daemons.end();) {
     std::list<rpc::Channel> channels;
     size_t result_count = 0;
@@ -108,18 +116,62 @@ absl::Status check_daemon_certificates(const AuthorityDirectory& authority, cons
           {.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kProbeTimeout,
           [&, daemon](const absl::Status& status, rpc::Payload) {
             if (has_reason(status, kCertificateRejected)) {
-              errors.emplace_back(status.message());
-            } else if (!status.ok() && !ignores_unreachable) {
-              unreachable_daemons.push_back({daemon->first, daemon->second, status});
+              results.certificate_errors.emplace_back(status.message());
+            } else if (!status.ok()) {
+              results.unreachable_daemons.push_back({daemon->first, daemon->second, status});
+            } else {
+              results.accepting_daemons.push_back(
+                  fmt::format("{} at {}", daemon->second, daemon->first));
             }
             if (++result_count == channels.size()) reactor->stop();
           });
     }
     reactor->run();
   }
-  if (errors.empty()) return check_daemons_are_stopped(authority, unreachable_daemons);
-  return absl::FailedPreconditionError(fmt::format(
-      "it would cut off {}, as in: {}", format_count(errors.size(), "daemon"), errors.front()));
+  return results;
+}
+
+}  // namespace
+
+absl::Status check_daemon_certificates(const AuthorityDirectory& authority, const TlsFiles& client,
+                                       const std::vector<std::string>& refused_key_ids,
+                                       bool ignores_unreachable) {
+  REMORA_ASSIGN_OR_RETURN(const ProbeResults results,
+                          probe_daemons(authority, client, refused_key_ids));
+  if (const auto& errors = results.certificate_errors; !errors.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "it would cut off {}, as in: {}", format_count(errors.size(), "daemon"), errors.front()));
+  }
+  return ignores_unreachable ? absl::OkStatus()
+                             : check_daemons_are_stopped(authority, results.unreachable_daemons);
+}
+
+// The keys of superseded certificates are not kept, so this revokes a new key. A watch delivers
+// changes in order, so a daemon that refuses that key has loaded every earlier revocation.
+absl::Status check_daemons_have_revocations(const AuthorityDirectory& authority) {
+  const ProbeCertificate probe(authority);
+  REMORA_ASSIGN_OR_RETURN(const TlsFiles client,
+                          probe.issue_files(authority.get_authority_files()));
+  REMORA_ASSIGN_OR_RETURN(const CertificateInfo info, read_certificate(client.certificate_path));
+  REMORA_RETURN_IF_ERROR(revoke_etcd_access(authority.get_config().etcd_endpoints,
+                                            authority.get_etcd_administrator(), {info.key_id}, {}));
+  const auto deadline = std::chrono::steady_clock::now() + kRevocationTimeout;
+  while (true) {
+    REMORA_ASSIGN_OR_RETURN(ProbeResults results, probe_daemons(authority, client, {}));
+    if (results.accepting_daemons.empty()) {
+      // A daemon that starts accepts no connection before it has read the revocations.
+      std::erase_if(results.unreachable_daemons, [](const FailedProbe& daemon) {
+        return has_reason(daemon.status, kConnectionRefused);
+      });
+      return check_daemons_are_stopped(authority, results.unreachable_daemons);
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return absl::FailedPreconditionError(fmt::format(
+          "etcd has not delivered it to {}; restore that connection, or stop the daemon",
+          absl::StrJoin(results.accepting_daemons, ", ")));
+    }
+    std::this_thread::sleep_for(kRevocationPollInterval);
+  }
 }
 
 }  // namespace remora::cli

@@ -14,4 +14,7 @@ absl::Status check_daemon_certificates(const AuthorityDirectory& authority, cons
                                        const std::vector<std::string>& refused_key_ids,
                                        bool ignores_unreachable);
 
+// Fails while a daemon that may be running has not loaded the revocations that etcd has now.
+absl::Status check_daemons_have_revocations(const AuthorityDirectory& authority);
+
 }  // namespace remora::cli

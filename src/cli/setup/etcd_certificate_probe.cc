@@ -1,10 +1,12 @@
 #include "cli/setup/etcd_certificate_probe.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "os/files.h"
 #include "tls/https_probe.h"
 
 namespace remora::cli {
@@ -30,13 +32,55 @@ absl::StatusOr<bool> is_accepted_by_member(const AuthorityDirectory& authority,
 std::string describe_crl_installation(const AuthorityDirectory& authority) {
   if (authority.is_dev_cluster()) return "the etcd of a dev cluster has no revocation list";
   if (authority.get_config().has_external_etcd()) {
-    return fmt::format(
-        "copy {} to a new path on each member, pass that as --client-crl-file, and restart them "
-        "one at a time",
-        authority.get_crl_path().string());
+    return fmt::format("copy {} to each member as its --client-crl-file",
+                       authority.get_crl_path().string());
   }
   return "run `remora cluster export etcd`, then `remora cluster install` on each machine of etcd, "
          "and restart its members one at a time";
+}
+
+fs::path get_refusal_path(const AuthorityDirectory& authority, const std::string& member,
+                          uint64_t serial_number) {
+  return authority.get_directory() / "etcd-refusals" /
+         fmt::format("{:x}-{}", serial_number, member);
+}
+
+// Returns a line that changes with each restart of `member`.
+absl::StatusOr<std::string> fetch_start_time_metric(const AuthorityDirectory& authority,
+                                                    const std::string& member) {
+  REMORA_ASSIGN_OR_RETURN(
+      const std::string response,
+      fetch_https_response(member, authority.get_etcd_administrator(), "/metrics"));
+  const std::vector<std::string> lines = absl::StrSplit(response, '\n');
+  for (size_t index = 0; index + 1 < lines.size(); ++index) {  // The last line may be truncated.
+    if (lines[index].starts_with("process_start_time_seconds ")) return lines[index];
+  }
+  return absl::UnavailableError(
+      fmt::format("etcd at {} reports no process_start_time_seconds in /metrics", member));
+}
+
+// etcd checks its CRL only for new connections, and the operator of an existing etcd may overwrite
+// the file in use. So only a restart after an observed refusal proves that the open ones have
+// ended. Call when `member` refuses `serial_number`. The first call records the member's start
+// time.
+absl::Status check_restart_follows_refusal(const AuthorityDirectory& authority,
+                                           const std::string& member, uint64_t serial_number) {
+  REMORA_ASSIGN_OR_RETURN(
+      const bool trusts_authority,
+      is_accepted_by_member(authority, member, authority.get_tls_files(kAdministratorName)));
+  if (!trusts_authority) return absl::OkStatus();  // It reads its authorities only at its start.
+  REMORA_ASSIGN_OR_RETURN(const std::string start_time, fetch_start_time_metric(authority, member));
+  const fs::path path = get_refusal_path(authority, member, serial_number);
+  if (!fs::exists(path)) {
+    fs::create_directory(path.parent_path());
+    REMORA_RETURN_IF_ERROR(replace_file(path, start_time, kCertificateMode));
+  }
+  REMORA_ASSIGN_OR_RETURN(const std::string recorded_start_time, read_file(path));
+  if (recorded_start_time != start_time) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("etcd at {} refuses new connections with the revoked certificate, but may have "
+                  "open ones; restart the members one at a time",
+                  member));
 }
 
 }  // namespace
@@ -80,6 +124,7 @@ absl::Status check_etcd_refuses_revoked(const AuthorityDirectory& authority,
                                         const std::vector<std::string>& names) {
   REMORA_ASSIGN_OR_RETURN(const auto certificates, list_archive(authority.get_revoked_directory()));
   const ProbeCertificate probe(authority);
+  absl::Status restart_status;  // One call records the refusals of all members.
   for (const auto& [path, info] : certificates) {
     if (std::ranges::count(names, info.identity.name) == 0) continue;
     REMORA_ASSIGN_OR_RETURN(const uint64_t serial_number, read_serial_number(path));
@@ -89,13 +134,18 @@ absl::Status check_etcd_refuses_revoked(const AuthorityDirectory& authority,
     for (const std::string& member : authority.get_config().etcd_endpoints) {
       REMORA_ASSIGN_OR_RETURN(const bool is_accepted,
                               is_accepted_by_member(authority, member, client));
-      if (!is_accepted) continue;
+      if (!is_accepted) {
+        if (authority.get_config().has_external_etcd())
+          restart_status.Update(check_restart_follows_refusal(authority, member, serial_number));
+        continue;
+      }
+      fs::remove(get_refusal_path(authority, member, serial_number));
       return absl::FailedPreconditionError(
           fmt::format("etcd at {} still accepts the revoked certificate of '{}'; {}", member,
                       info.identity.name, describe_crl_installation(authority)));
     }
   }
-  return absl::OkStatus();
+  return restart_status;
 }
 
 absl::Status check_etcd_key_is_unused(const AuthorityDirectory& authority,

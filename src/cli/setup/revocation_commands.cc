@@ -102,16 +102,17 @@ CommandResult revoke_certificates(const fs::path& path, const ClusterArguments& 
   REMORA_ASSIGN_OR_RETURN(Output output, describe_certificates(authority, names));
   const absl::Status etcd_status = check_etcd_access_has_ended(authority, names);
   output.json["is_refused_by_etcd"] = etcd_status.ok();
-  if (etcd_status.ok()) return output;
-  const std::string message =
-      fmt::format("the daemons refuse the certificates, but the revocation is incomplete: {}",
-                  std::string(etcd_status.message()));
+  const absl::Status completion =
+      etcd_status.ok() ? check_daemons_have_revocations(authority) : etcd_status;
+  output.json["is_complete"] = completion.ok();
+  if (completion.ok()) return output;
+  const std::string message = "the revocation is incomplete: " + std::string(completion.message());
   // Each process of a dev cluster can read the administrator's key.
   if (arguments.is_forced || authority.is_dev_cluster()) {
     output.text += fmt::format("Warning: {}.\n", message);
   } else {
     output.status =
-        absl::Status(etcd_status.code(), message + "; then repeat `remora cluster revoke`");
+        absl::Status(completion.code(), message + "; then repeat `remora cluster revoke`");
   }
   return output;
 }

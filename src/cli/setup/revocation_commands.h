@@ -10,7 +10,8 @@
 namespace remora::cli {
 
 // Idempotent. It records the revocation before it contacts etcd, so after a failure it must be
-// repeated. The output has an error status until every member of etcd refuses the certificates.
+// repeated. The output has an error status until every daemon and every member of etcd refuses the
+// certificates.
 CommandResult revoke_certificates(const std::filesystem::path& path,
                                   const ClusterArguments& arguments);
 
