@@ -1,5 +1,8 @@
 """`volume delete --force` beside hosts that are silent, but not lost."""
 
+import os
+import signal
+
 import pytest
 
 from tests.integration.test_partial_recovery import list_member_hosts, recover_metadata
@@ -32,3 +35,20 @@ def test_salvage_permits_no_deletion_of_later_writes(cluster, firewall):
         guest.write()  # It carries the commit point of the first.
         with pytest.raises(CommandError, match="may be served by host 'host0'"):
             guest.volume.run("delete", "--force")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_salvage_permits_no_deletion_of_a_write_whose_commit_no_member_knows(cluster, firewall):
+    """L59"""
+    guest = create_filled_guest(cluster, MIB)
+    owner_pid = cluster.get_processes()["host0"]["pid"]
+    with firewall.separate_processes(["host0", "host1"], ["placement"]):
+        wait_until(lambda: not any(cluster.get_host(host)["is_up"] for host in ("host0", "host1")))
+        guest.volume.run("salvage", f"--output {cluster.directory}/db.raw")
+        guest.write()
+        os.kill(owner_pid, signal.SIGSTOP)  # Before a heartbeat carries the commit point.
+        try:
+            with pytest.raises(CommandError, match="may be served by host 'host0'"):
+                guest.volume.run("delete", "--force")
+        finally:
+            os.kill(owner_pid, signal.SIGCONT)

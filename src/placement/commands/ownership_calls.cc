@@ -1,7 +1,11 @@
 #include "placement/commands/ownership_calls.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "base/parallel.h"
 #include "placement/state/continuation.h"
+#include "proto/conversions.h"
 
 namespace remora::placement {
 namespace {
@@ -10,6 +14,23 @@ proto::VolumeRequest make_volume_request(const proto::VolumeRecord& record) {
   proto::VolumeRequest request;
   request.set_volume_id(record.id());
   return request;
+}
+
+void find_report(Context context, const proto::VolumeRecord& record,
+                 const std::function<bool(const proto::ReplicaReport&)>& is_match,
+                 Callback<void(bool)> done) {
+  const auto has_match = std::make_shared<bool>();
+  const auto inspect_member = [&](const proto::Member& member, const auto& finish) {
+    proto::InspectReplicaRequest request;
+    *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), member);
+    context.monitor.call_host(member.host(), rpc::kInspectReplica, request, kOptionalCallTimeout,
+                              [has_match, is_match, finish](const auto& response) {
+                                *has_match |= response.ok() && is_match(response->report());
+                                finish();
+                              });
+  };
+  run_in_parallel(record.members(), inspect_member,
+                  [has_match, done = std::move(done)]() mutable { done(*has_match); });
 }
 
 }  // namespace
@@ -46,19 +67,22 @@ void read_permitted_volume(Context context, const std::string& name, const Comma
 
 void find_commit_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
                        Callback<void(bool)> done) {
-  const auto has_match = std::make_shared<bool>();
-  const auto inspect_member = [&](const proto::Member& member, const auto& finish) {
-    proto::InspectReplicaRequest request;
-    *request.mutable_replica() = metadata::make_replica_address(VolumeId(record.id()), member);
-    context.monitor.call_host(member.host(), rpc::kInspectReplica, request, kOptionalCallTimeout,
-                              [has_match, sequence, finish](const auto& response) {
-                                *has_match |=
-                                    response.ok() && response->report().commit_point() > sequence;
-                                finish();
-                              });
+  find_report(
+      context, record, [sequence](const auto& report) { return report.commit_point() > sequence; },
+      std::move(done));
+}
+
+void find_write_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
+                      Callback<void(bool)> done) {
+  const auto has_next_record = [sequence, epoch = record.opened_epoch()](const auto& tail) {
+    const auto sequences = decode_intervals<Sequence>(tail.sequences());
+    return tail.epoch() >= epoch &&
+           (!sequences.ok() || sequences->contains(Sequence(sequence + 1)));
   };
-  run_in_parallel(record.members(), inspect_member,
-                  [has_match, done = std::move(done)]() mutable { done(*has_match); });
+  const auto has_later_write = [=](const auto& report) {
+    return report.commit_point() > sequence || std::ranges::any_of(report.tails(), has_next_record);
+  };
+  find_report(context, record, has_later_write, std::move(done));
 }
 
 void call_cancel(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,

@@ -84,5 +84,8 @@ void request_ownership(Context context, const std::string& host,
 // `done` receives true if a member answers with a commit point above `sequence`.
 void find_commit_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
                        Callback<void(bool)> done);
+// The same, but also if a member has the record after `sequence`, which may have been acknowledged.
+void find_write_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
+                      Callback<void(bool)> done);
 
 }  // namespace remora::placement

@@ -199,13 +199,13 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
             salvage->second.opened_epoch != record.opened_epoch())
           return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
         // The silent hosts may have returned to the owner only.
-        find_commit_above(context_, record, salvage->second.end_sequence,
-                          [this, record, time = salvage->second.time,
-                           done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
-                            check_unserved(context_, record,
-                                           has_later_commit ? std::nullopt : std::optional(time),
-                                           std::move(done));
-                          });
+        find_write_above(context_, record, salvage->second.end_sequence,
+                         [this, record, time = salvage->second.time,
+                          done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
+                           check_unserved(context_, record,
+                                          has_later_commit ? std::nullopt : std::optional(time),
+                                          std::move(done));
+                         });
       });
 }
 
