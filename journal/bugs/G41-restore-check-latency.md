@@ -16,3 +16,5 @@ therefore still expire at a lower latency than in 0.4.0.
 **Test.** `ChecksALateReplyForARestoreInOneRoundTrip`.
 
 **Rejected.** Counting the validity from the end of a check: a delayed response could span a restore.
+
+The remainder is part of the contract: see the [review of the limits](../contract-limits.md).

@@ -6,3 +6,5 @@
 - **Fix:** it refuses the migration while that attachment is listed, and libvirt's `release` then aborts it. The next migration succeeds.
 - **Limit:** a reboot erases the pending release. The source then waits until the migration is cancelled, or for `volume abort-migration`.
 - **Test:** `test_refused_start_continues_the_pending_release`.
+
+The remainder is part of the contract: see the [review of the limits](../contract-limits.md).

@@ -22,3 +22,5 @@ delayed reply, so the time counts from the request.
 **Rejected.** Dropping the write at `NBD_CMD_DISC` fails a client that sends both at once to a healthy destination.
 
 **Tests.** `test_disconnected_destination.py`, `FailedHandoverTest.RequestForTheReleaseExpiresWithItsCall`.
+
+The remainder is part of the contract: see the [review of the limits](../contract-limits.md).

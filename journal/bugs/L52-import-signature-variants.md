@@ -11,3 +11,5 @@ element. The GPT header is searched at each sector size up to 4,096 bytes.
 **Limit.** An MBR does not record its sector size, so its check still assumes 512 bytes.
 
 **Test.** `test_import_recognizes_variants_of_documents_and_sector_sizes`.
+
+A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.

@@ -12,3 +12,5 @@ stops counting once a member reports a commit beyond its end.
 **Limit.** Writes that reach only silent hosts after a salvage stay invisible. The operator has then declared those lost.
 
 **Test.** `test_forced_deletion.py`.
+
+A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.

@@ -7,3 +7,5 @@
 - **Limit:** the host can use the outdated metadata until the repetition succeeds, like the hosts of L19.
 
 In 0.5.0 the witnesses refuse an outdated record in that interval: see [the proof by members](../proof-by-members.md).
+
+A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.

@@ -15,3 +15,5 @@
   server that holds the key can send exactly what it sent before the revocation, and the client hears from nobody else.
   Only short-lived signatures would expire, and they need an online signer. A daemon that stops when its own key is
   revoked would pass the test, but not protect against a leaked key.
+
+The remainder is part of the contract: see the [review of the limits](../contract-limits.md).

@@ -11,3 +11,5 @@ it. The read failed as soon as the spare with the intact copy returned, or while
 the coverage that shows its version to be current. Waiting until it is empty would never end, because damage stops trims.
 
 **Test.** `test_read_waits_for_the_repair_from_a_spare_that_has_returned`.
+
+A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.
