@@ -77,8 +77,8 @@ class ClientCommandsTest : public testing::Test {
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   std::unique_ptr<Network> network_ =
       create_network(*reactor_, cluster_.get_tls_files(kPlacementName)).value();
-  rpc::Server follower_;
-  rpc::Server leader_;
+  rpc::Server follower_{*reactor_};
+  rpc::Server leader_{*reactor_};
   std::unique_ptr<Listener> follower_listener_ = listen_for(follower_);
   std::unique_ptr<Listener> leader_listener_ = listen_for(leader_);
   std::thread thread_;
