@@ -55,7 +55,7 @@ run_unit_stage() {
 }
 
 run_integration_stage() {
-  run_pytest release tests/integration --ignore tests/integration/test_upgrade.py
+  run_pytest release tests/integration --ignore-glob '*/test_upgrade*.py'
 }
 
 run_package_stage() {

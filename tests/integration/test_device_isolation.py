@@ -108,9 +108,9 @@ def freeze_file_system(mount_point):
 @contextmanager
 def hang_in_journal_write(disk, path):
     """The journal is writing the inode of `path`, so the next change of its times blocks."""
-    os.utime(path)
     with disk.pause_requests():
-        sync = subprocess.Popen(["sync", path])
+        # Before the pause, a sync of the store could commit the change, and leave nothing to write.
+        sync = subprocess.Popen(["sh", "-c", 'touch "$0" && sync "$0"', path])
         wait_until(disk.count_pending_requests, description="the journal's write")
         yield
     assert sync.wait() == 0
@@ -136,6 +136,8 @@ def test_hung_device_affects_only_its_store(host, file_system):
     cluster, volume = host.cluster, host.guest.volume
     with hang_in_journal_write(host.disk, host.directory / "log"):
         host.send_requests_until_condition("store_unresponsive")
+        for _ in range(64 * MIB // VOLUME_BYTES):  # More than the owner keeps for a slow member.
+            host.guest.fill()
         host.guest.check_content()
         host.overwrite_other_store()
         for index in range(3):  # A copy on the hung device could not become complete.
