@@ -98,9 +98,9 @@ bool OwnershipChecker::is_detach_by_fence_allowed(const proto::VolumeRecord& pre
                                   last_release_successor_id_ == AttachmentId();
   if (is_source_detached && has_command(kFence, successor.source().host())) return true;
   if (is_released && has_command(kFence, destination.host())) return true;
-  return has_command(kFence, previous.attachment().host()) &&
-         !(is_released && !successor.is_abort() &&
-           attachments_.at(last_release_successor_id_).is_running);
+  const bool has_running_destination = is_released && !successor.is_abort() &&
+                                       attachments_.at(last_release_successor_id_).is_running;
+  return has_command(kFence, previous.attachment().host()) && !has_running_destination;
 }
 
 bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) const {

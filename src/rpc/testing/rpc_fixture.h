@@ -14,6 +14,7 @@
 
 namespace remora::rpc {
 
+// NOLINTNEXTLINE(readability-identifier-naming)
 MATCHER_P2(IsCallFailure, expected, outcome, "") {
   return is_call_failure(arg) && format_status(arg) == format_status(expected) &&
          get_outcome(arg) == outcome;
