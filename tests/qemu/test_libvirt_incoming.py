@@ -2,11 +2,13 @@
 
 import re
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
 from tests.qemu import test_libvirt
 from tests.qemu.disks import read_block, write_block
+from tests.qemu.protocols import GuestCommandError
 from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.support.cluster import MIB, CommandError
 from tests.support.volume import Volume
@@ -146,4 +148,23 @@ def test_domain_name_may_have_xml_characters(site):
         site.destination.run_virsh(command, name)
     wait_until(lambda: "previous_writer_id" in site.destination.run_virsh("dumpxml", name),
                description="the hook's background process to set the metadata")
+    assert site.get_hosts() == {("host1", None)}
+
+
+def test_domain_writes_after_a_crash_of_the_destination_daemon_during_the_memory_copy(site):
+    def try_write():
+        with suppress(GuestCommandError):  # Requests fail until QEMU has reconnected.
+            write_block(site.destination, "vdb", "destination")
+            return True
+
+    with ThreadPoolExecutor() as executor:
+        migration = executor.submit(site.source.migrate_to, site.destination, *LIVE_OPTIONS,
+                                    "--bandwidth", "1")
+        wait_until(lambda: "Memory processed" in site.source.run_domain_command("domjobinfo"))
+        site.deployment.restart("host1")
+        site.deployment.wait_until_up("host1")
+        site.source.run_domain_command("migrate-setspeed", "10000")
+        migration.result()
+    site.destination.wait_for_agent()
+    wait_until(try_write, description="a successful write")
     assert site.get_hosts() == {("host1", None)}
