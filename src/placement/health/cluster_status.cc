@@ -94,7 +94,9 @@ void add_blocked_requests(Context context, const Reconciler& reconciler, const s
   }
   if (names.empty()) return;
   add_condition(status, kRequestsBlocked,
-                fmt::format("a guest's request to volume {} (1 of {}) has waited for over 10 s",
+                fmt::format("a guest's request to volume {} (1 of {}) has waited for over 10 s; "
+                            "if its libvirt domain is migrating, run remora-activate on the host, "
+                            "which loses nothing",
                             names.front(), names.size()))
       .set_host(host);
 }
