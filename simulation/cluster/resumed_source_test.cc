@@ -19,7 +19,10 @@ class ResumedSourceTest : public IdleClusterFixture {
 
   static Guest& get_guest(const Host& host) { return *host.get_guests().begin()->second; }
   void start_write(const Host& host) {
-    get_guest(host).schedule_request(RequestKind::kWrite, {0, 1}, [this] { ++writer_count; });
+    get_guest(host).schedule_request(RequestKind::kWrite, {0, 1}, [this] {
+      if (++writer_count > 1)
+        cluster->environment.report_violation("both instances of a domain wrote");
+    });
   }
   void run_both_writes(OutgoingPhase source_phase) {
     get_guest(*owner).set_outgoing_phase(source_phase);
