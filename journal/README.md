@@ -14,6 +14,13 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [fill-at-scale](fill-at-scale.md): A fill whose cost does not grow with the volume.
 - [copy-rate](copy-rate.md): Feedback control of the copy rate, and fair shares of a store.
 - [volume-resize](volume-resize.md): Growing a volume that is in use.
+- [witnesses](witnesses.md): Membership changes that need no trust in etcd.
+- [lease-margin](lease-margin.md): The read lease's margin for slewed clocks.
+- [restart-evidence](restart-evidence.md): Proving that a restarted replica was not rolled back.
+- [fence-as-takeover](fence-as-takeover.md): Fencing a source without ending its destination's guest.
+- [command-tokens](command-tokens.md): Revoking a swap that a failed command has sent.
+- [replica-reuse](replica-reuse.md): Repairing into a retained replica.
+- [loss-after-repair](loss-after-repair.md): Why a volume needed a salvage just after its repair.
 
 ## Store and devices
 
@@ -28,6 +35,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [several-devices](several-devices.md): One store for each device of a host.
 - [hung-devices](hung-devices.md): Confining a hung device to its store.
 - [formatting-stores](formatting-stores.md): When a store may be formatted.
+- [store-snapshots](store-snapshots.md): Retaining block versions for snapshots.
 
 ## Placement and fleets
 
@@ -47,6 +55,9 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [metadata-recovery](metadata-recovery.md): Rebuilding etcd's records from the hosts.
 - [online-backup](online-backup.md): Exporting volumes that are in use.
 - [salvage](salvage.md): Copying what remains after the loss of three hosts.
+- [proof-by-members](proof-by-members.md): Proving a recovered record by its members.
+- [recorded-deletions-and-generations](recorded-deletions-and-generations.md): Recording what a recovery used to infer.
+- [resuming-a-recovery](resuming-a-recovery.md): Finishing a recovery that was killed.
 
 ## Guests
 
@@ -54,6 +65,8 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [vhost-user-blk](vhost-user-blk.md): The vhost-user-blk frontend.
 - [dirty-log-after-a-disconnection](dirty-log-after-a-disconnection.md): Guest memory after a daemon's crash during a live migration.
 - [libvirt-hook](libvirt-hook.md): Attaching and migrating from libvirt's hook.
+- [one-writing-instance](one-writing-instance.md): Letting only one instance of a VM write.
+- [vhost-user-connection-state](vhost-user-connection-state.md): A vhost-user connection that outlasts any crash.
 
 ## Threads, network and latency
 
@@ -79,6 +92,8 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [health-conditions](health-conditions.md): Health from one list of conditions.
 - [slow-members](slow-members.md): Identifying slow members.
 - [event-log](event-log.md): Recording who moved or fenced a volume.
+- [wire-format-3](wire-format-3.md): Dropping the code for older daemons.
+- [typed-errors](typed-errors.md): Errors with a reason and an outcome.
 
 ## Tests and reviews
 
@@ -92,6 +107,8 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [promise-audit](promise-audit.md): Each release's audit of the four promises.
 - [destructive-steps](destructive-steps.md): Each step that destroys data, and its required evidence.
 - [safety-review](safety-review.md): A review of the direct handover and of changed fault tests.
+- [hung-test](hung-test.md): A test that blocked CI for 32 minutes.
+- [contract-limits](contract-limits.md): Which limits no design removes.
 
 ## Benchmarks
 
