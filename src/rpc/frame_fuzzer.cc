@@ -37,7 +37,7 @@ void run_connections(FuzzedDataProvider provider) {
   sim::Process process(scheduler, "host0");
   const PeerIdentity identity{"host0", PeerRole::kHost};
 
-  Server server;
+  Server server(process);
   server.add_raw_handler(kRead, [](Payload body, Responder responder) { responder.reply(body); });
   server.add_handler(kFill, [](const proto::FillRequest&, Responder) {});
   server.add_raw_handler(kDeleteVolume, [](Payload, Responder) { REMORA_CHECK(false); });
