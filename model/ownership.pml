@@ -473,7 +473,8 @@ end:
           tails[hosts[other].epoch].recipient == self.attachment &&
           tails[hosts[other].epoch].direct_successor == NONE &&
           /* Only a restart makes a successor forget that it has opened the epoch. */
-          (hosts[other].honoured.has_restarted || !(opened_epochs & BIT(hosts[other].honoured.epoch))) &&
+          (hosts[other].honoured.has_restarted || !(served_attachments & BIT(self.attachment)) ||
+           !(opened_epochs & BIT(hosts[other].honoured.epoch))) &&
           !(hosts[other].honoured.has_restarted && RULE(SUCCESSOR_IS_BOUND_TO_BOOT)) ->
           self.source_epoch = hosts[other].epoch;
           self.epoch = hosts[other].honoured.epoch;
