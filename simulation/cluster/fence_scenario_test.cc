@@ -1,4 +1,5 @@
 // `host fence` of either host of a migration.
+#include "metadata/keys.h"
 #include "replication/record/ownership_state.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
 
@@ -72,6 +73,21 @@ TEST_P(FenceScenarioTest, SparesADestinationWhoseGuestWaitsForTheRelease) {
   ASSERT_FALSE(run_request(*destination, RequestKind::kWrite, 10ms));
   ASSERT_TRUE(run_command(Command::kFence, *owner));
   if (!volume->has_guest()) cluster->environment.report_violation("fence ended a waiting guest");
+  expect_destination_as_owner();
+}
+
+TEST_P(FenceScenarioTest, SparesADestinationWhosePreparationIsRecordedButUnanswered) {
+  SimulatedKeyValueStore& etcd_client = owner->get_key_values();
+  etcd_client.delay_next_put(metadata::get_volume_key(VolumeId(volume->record.id())), 10ms);
+  simulation->get_operator().send_command(Command::kPrepareMigration, *volume,
+                                          destination->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return !etcd_client.has_pending_put_delay(); }, 1s));
+  etcd_client.set_reachable(false);
+  ASSERT_TRUE(simulation->run_for(100ms));
+  simulation->get_operator().send_command(Command::kFirstWrite, *volume, "");
+  ASSERT_FALSE(run_request(*destination, RequestKind::kWrite, 10ms));
+  simulation->get_operator().send_command(Command::kFence, *volume, owner->get_name());
+  EXPECT_TRUE(wait_for_write(10s));
   expect_destination_as_owner();
 }
 

@@ -377,7 +377,17 @@ void AttachmentMachine::apply_event(const PreparationAnswered& event) {
     const bool is_refused = absl::IsFailedPrecondition(status);
     if (preparing.is_renewal || (guest_.is_return_requested() && !is_refused))
       return handle_source_failure(status);
-    end_attachment(status);
+    if (incoming_.successor.is_abort()) {
+      end_attachment(status);
+    } else {
+      // etcd may have recorded the preparation, and a fence of the source may have passed the
+      // volume here since. So only the record ends the attachment.
+      enter_state(Resolving{});
+      last_failure_ = status;
+      incoming_.command_deadline = Instant::min();
+      add_effect(NotifyPreparationWaiters{status});
+      add_effect(NotifyServingWaiters{status});
+    }
     return add_effect(RequestRecord{});
   }
   enter_state(Prepared{preparing.request_time, *event.response});
