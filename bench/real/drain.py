@@ -121,8 +121,9 @@ class RigDrain:
             self._print_progress("write amplification of each round: "
                                  + ", ".join(f"{value:.2f}" for value in amplifications))
             aging.wait_until_other_hosts_clean()
-        wait_until(lambda: cluster.run_cli(f"volume show {aging.RESIDENT_VOLUME}"),
-                   is_fully_replicated, "complete copies", DATA_TIMEOUT_S)
+        show_command = f"volume show {aging.RESIDENT_VOLUME}"
+        wait_until(lambda: is_fully_replicated(cluster.run_cli(show_command)),
+                   description="complete copies of the resident volume", timeout_s=DATA_TIMEOUT_S)
         cluster.run_cli(f"volume detach {aging.RESIDENT_VOLUME}")
         return generator
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from bench.commands import MIB, make_command, run_command
-from bench.real.cores import CoreLayout, make_pinned_command
+from bench.real.cores import CoreLayout
 from bench.real.rig import (HOSTS, Devices, LineProcess, get_address, get_device_directory,
                             make_host_command)
 from bench.report import Figure
@@ -44,11 +44,12 @@ def measure_flash_model(rig_path: Path, layout: CoreLayout, delays: str,
 
     def run_fio(arguments: str) -> Any:
         """Returns the first job's statistics."""
-        return json.loads(run_command(make_pinned_command(layout.shared, make_command(
+        return json.loads(run_command(make_command(
             "fio", f"--directory={get_device_directory(HOSTS[0])} --size={FIO_FILE_BYTES} "
             f"--overwrite=1 --ioengine=io_uring --direct=1 --time_based --runtime={duration_s} "
+            f"--cpus_allowed={','.join(map(str, layout.shared))} --cpus_allowed_policy=split "
             f"--iodepth_batch_complete_min=0 "  # Polls for completions, as the daemons do.
-            f"--lat_percentiles=1 --output-format=json --name=first {arguments}"))))["jobs"][0]
+            f"--lat_percentiles=1 --output-format=json --name=first {arguments}")))["jobs"][0]
 
     figures = []
     reader, writer = "--rw=randread --bs=4k", "--name=second --rw=write --bs=64k --iodepth=4"
@@ -62,8 +63,9 @@ def measure_flash_model(rig_path: Path, layout: CoreLayout, delays: str,
         figures += [Figure(f"{name}, p{percent} (µs)", percentiles[f"{percent}.000000"] / 1000)
                     for percent in (50, 99)]
     figures += [
-        Figure("peak reads/s",
-               run_fio(f"{reader} --iodepth=256 --numjobs=2 --group_reporting")["read"]["iops"]),
+        Figure("peak reads/s", run_fio(
+            f"{reader} --iodepth=256 --iodepth_batch_submit=32 --iodepth_batch_complete_min=32 "
+            "--iodepth_batch_complete_max=256 --numjobs=2 --group_reporting")["read"]["iops"]),
         Figure("peak writes (MiB/s)",
                run_fio("--rw=write --bs=1m --iodepth=8")["write"]["bw_bytes"] / MIB)]
     devices.get_counters()  # Keeps the server's stdin open until here.

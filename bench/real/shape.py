@@ -6,7 +6,7 @@ import math
 from bench.commands import GIB, MIB
 from bench.real.rig import HOSTS
 
-CONDITIONS = ("dense", "cold", "busy")
+CONDITIONS: tuple[str, ...] = ("dense", "cold", "busy")
 # The database's copies start on the first three hosts. Its destination is one of the others.
 DATABASE_HOSTS, OTHER_HOSTS = HOSTS[:3], HOSTS[3:]
 DATABASE_BYTES = 3 * GIB

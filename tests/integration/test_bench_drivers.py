@@ -1,16 +1,28 @@
+import contextlib
 import json
+import os
 import shlex
+import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from bench.commands import BenchmarkError, Guest, run_interactive_load
+from bench.real.conditions import Snapshot, check_stores
 from tests.support.cluster import BUILD_DIRECTORY, MIB, REPOSITORY_DIRECTORY
 from tests.support.guest import connect_nbd, create_filled_guest
 from tests.support.keeper import kill_daemon_and_keeper
 from tests.support.volume import Volume
-from tests.support.waiting import TIMEOUT_S
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+SMALL_RIG_ARGUMENTS = (f"--build {BUILD_DIRECTORY} --scale 0.05 --write-rate 2000 --duration 1 "
+                       "--repetitions 1 --cores "
+                       + ",".join(map(str, sorted(os.sched_getaffinity(0))[-6:])))
+
+requires_rig = pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)) < 3,
+                                  reason="the rig requires root and three cores")
 
 
 def run_module(name, arguments, *suffix):
@@ -156,3 +168,69 @@ def test_compare_rejects_an_unknown_row(tmp_path):
                         f"--directory {tmp_path} --output-directory {tmp_path} --rows steady,fast")
     assert result.returncode == 2
     assert "'fast' is not one of reads" in result.stderr
+
+
+@requires_rig
+def test_real_shape_drains_under_all_conditions(tmp_path):
+    result = run_module("bench.real", f"{SMALL_RIG_ARGUMENTS} --output-directory {tmp_path}")
+    assert result.returncode == 0, result.stderr
+    assert "| `real`: conditions held (1 is yes) | 1 |" in result.stdout
+    assert "ratio to the floor" in result.stdout
+    report = json.loads((tmp_path / "build0-run1-real.json").read_text())
+    assert report["passed"]
+    assert report["read_back_bytes"] > 0
+    assert not report["result"]["destination_had_member"]
+
+
+@pytest.mark.parametrize("live_bytes, cleaned_bytes, expected_failures", [
+    (730, 500, []),
+    (600, 500, ["fullness of host0"]),
+    (730, 100, ["bytes cleaned per byte written by host0"])])
+def test_dense_condition_requires_a_full_store_that_cleans(live_bytes, cleaned_bytes,
+                                                           expected_failures):
+    start = {"store_written_bytes_total": 9000, "store_cleaned_bytes_total": 9000}
+    end = {"store_capacity_bytes": 1000, "store_live_bytes": live_bytes,
+           "store_written_bytes_total": 9500, "store_cleaned_bytes_total": 9000 + cleaned_bytes}
+    checks = check_stores("host0", ["host0"], Snapshot(0, 0, [], {"host0": start}),
+                          Snapshot(1, 0, [], {"host0": end}))
+    assert [check.measure for check in checks if check.value < check.minimum] == expected_failures
+
+
+def list_descendant_pids(pid):
+    output = subprocess.run(["ps", "-o", "pid=", "--ppid", str(pid)], capture_output=True).stdout
+    return [descendant for child in map(int, output.split())
+            for descendant in [child, *list_descendant_pids(child)]]
+
+
+def is_process_running(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return "State:\tZ" not in Path(f"/proc/{pid}/status").read_text()
+    return False
+
+
+@requires_rig
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_rig_leaves_no_process_after_a_signal(tmp_path, signal_number):
+    command = [sys.executable, "-m", "bench.real", *SMALL_RIG_ARGUMENTS.split(),
+               "--output-directory", tmp_path]
+    with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY, stderr=subprocess.PIPE,
+                          text=True) as driver:
+        assert any("filling the volumes" in line for line in driver.stderr)
+        pids = list_descendant_pids(driver.pid)
+        driver.send_signal(signal_number)
+        assert driver.wait(TIMEOUT_S) != 0
+    assert len(pids) > 6
+    wait_until(lambda: not any(map(is_process_running, pids)), description=f"{pids} to exit")
+
+
+@pytest.mark.parametrize("arguments, expected_message", [
+    ("--cores 1-", "is not a list of cores"),
+    ("--cores 9999", "may not run on core 9999"),
+    (f"--cores {min(os.sched_getaffinity(0))}", "leave no shared core"),
+    ("--scale nan", "--scale=nan"),
+    ("--rows warm", "'warm' is not one of")])
+def test_real_shape_rejects_invalid_option(tmp_path, arguments, expected_message):
+    result = run_module("bench.real",
+                        f"--build {BUILD_DIRECTORY} --output-directory {tmp_path} {arguments}")
+    assert result.returncode == 2
+    assert expected_message in result.stderr
