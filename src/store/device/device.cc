@@ -141,16 +141,29 @@ void Device::read_map(MapDatabase::ReadJob job, Disk::Completion done) {
   database_.read(std::move(job), wrap_map_completion(map_reads_, std::move(done)));
 }
 
+void Device::repeat_map_read(MapDatabase::ReadJob job, Disk::Completion done) {
+  ++repeated_read_count_;
+  read_map(std::move(job), [this, done = std::move(done)](IoError error) mutable {
+    if (--repeated_read_count_ == 0 && delayed_update_completion_)
+      defer(std::exchange(delayed_update_completion_, {}));
+    done(error);
+  });
+}
+
 void Device::update_map(MapDatabase::UpdateJob job, Disk::Completion done) {
   if (reject_if_failed(done)) return;
   poll_map_space();
-  database_.update(
-      std::move(job),
+  StatusCallback complete_update =
       wrap_map_completion(map_updates_, [this, done = std::move(done)](IoError error) mutable {
         map_timer_.cancel();
         is_map_full_ = false;
         done(error);
-      }));
+      });
+  database_.update(std::move(job), lifetime_.guard([this, done = std::move(complete_update)](
+                                                       const absl::Status& status) mutable {
+    if (repeated_read_count_ == 0 || !status.ok()) return done(status);
+    delayed_update_completion_ = [done = std::move(done)]() mutable { done(absl::OkStatus()); };
+  }));
 }
 
 void Device::poll_map_space() {

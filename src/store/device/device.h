@@ -98,6 +98,9 @@ class Device {
   }
   // A job that fails takes the device out of service.
   void read_map(MapDatabase::ReadJob job, Disk::Completion done);
+  // read_map() for a job whose previous result an update has invalidated. No update completes
+  // before `done` has run, so consecutive checkpoints cannot starve a read.
+  void repeat_map_read(MapDatabase::ReadJob job, Disk::Completion done);
   void update_map(MapDatabase::UpdateJob job, Disk::Completion done);
 
  private:
@@ -152,6 +155,8 @@ class Device {
   // One job makes many requests. Reads of a frozen map succeed, so updates are counted separately.
   HangDetector map_reads_{15s};
   HangDetector map_updates_{15s};
+  uint64_t repeated_read_count_ = 0;  // In flight.
+  Callback<void()> delayed_update_completion_;
   Callback<void()> failure_listener_;
   Callback<void()> on_closed_;
   Lifetime lifetime_;

@@ -1,5 +1,7 @@
 #include "store/map/page_cache.h"
 
+#include <ranges>
+
 namespace remora::store {
 
 bool PageCache::load_pages_from_memory(std::span<const PageId> ids) {
@@ -18,23 +20,31 @@ bool PageCache::load_pages_from_memory(std::span<const PageId> ids) {
   return is_loaded;
 }
 
-void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done) {
+void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done, bool is_repeated) {
   auto loaded = std::make_shared<std::vector<std::pair<PageId, RunList>>>();
-  device_.read_map(
-      [&storage = storage_, ids = std::move(ids), loaded](MapReader& reader) {
-        loaded->reserve(ids.size());
-        return storage.read_pages(reader, ids, [&](size_t index, RunList page) {
-          loaded->emplace_back(ids[index], std::move(page));
-        });
-      },
-      [this, loaded, generation = generation_, done = std::move(done)](IoError error) mutable {
-        if (generation != generation_) loaded->clear();
-        for (auto& [id, page] : *loaded) {
-          if (find_page(id) == nullptr) put_page(id, std::move(page));
-        }
-        done(error);
-        evict_pages();
-      });
+  MapDatabase::ReadJob job = [&storage = storage_, ids = std::move(ids),
+                              loaded](MapReader& reader) {
+    loaded->reserve(ids.size());
+    return storage.read_pages(reader, ids, [&](size_t index, RunList page) {
+      loaded->emplace_back(ids[index], std::move(page));
+    });
+  };
+  Disk::Completion cache_pages = [this, loaded, generation = generation_,
+                                  done = std::move(done)](IoError error) mutable {
+    if (error != IoError::kNone) return done(error);
+    if (generation != generation_) {
+      const auto outdated_ids = std::views::keys(*loaded);
+      return load_pages({outdated_ids.begin(), outdated_ids.end()}, std::move(done),
+                        /*is_repeated=*/true);
+    }
+    for (auto& [id, page] : *loaded) {
+      if (find_page(id) == nullptr) put_page(id, std::move(page));
+    }
+    done(error);
+    evict_pages();
+  };
+  is_repeated ? device_.repeat_map_read(std::move(job), std::move(cache_pages))
+              : device_.read_map(std::move(job), std::move(cache_pages));
 }
 
 }  // namespace remora::store

@@ -16,8 +16,8 @@ class PageCache : public PageLru {
   // Loads a few pages that the database holds in memory, which costs less than waking its thread.
   // Returns false if load_pages() is needed.
   bool load_pages_from_memory(std::span<const PageId> ids);
-  // Loads nothing if invalidate_loads() was called meanwhile: `done` must check what is cached.
-  void load_pages(std::vector<PageId> ids, Disk::Completion done);
+  // Calls itself with `is_repeated` if invalidate_loads() was called during the read.
+  void load_pages(std::vector<PageId> ids, Disk::Completion done, bool is_repeated = false);
   // Called when the database has changed, before cached pages are brought up to date.
   void invalidate_loads() { ++generation_; }
 

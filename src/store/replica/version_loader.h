@@ -15,8 +15,9 @@ class VersionLoader {
                 ReplicaTable& replicas)
       : device_(device), geometry_(geometry), pages_(pages), replicas_(replicas) {}
 
-  // `done` runs after this call has returned.
-  void load_versions(ReplicaKey key, VersionFilter filter, Completion done);
+  // `done` runs after this call has returned. `is_repeated` selects Device::repeat_map_read().
+  void load_versions(ReplicaKey key, VersionFilter filter, Completion done,
+                     bool is_repeated = false);
 
  private:
   Device& device_;
