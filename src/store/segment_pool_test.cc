@@ -202,6 +202,26 @@ TEST_F(SegmentPoolTest, DiscardFreesSpaceInAFullFileSystem) {
   expect_resumed_store();
 }
 
+TEST_F(SegmentPoolTest, SnapshotDeletionFreesSpaceInAFullFileSystem) {
+  file.free_block_count = 8000;
+  for (int refusal_count = 0; refusal_count < 10; ++refusal_count) {
+    while (write(last_sequence.value() % 100 * kBlocksPerChunk, 8) == IoError::kNone) {
+      if (last_sequence.value() % 100 == 0) stamp = ++last_sequence;
+    }
+    scheduler.run_for(20s);
+  }
+  ASSERT_TRUE(store->get_usage().is_file_system_full);
+  ASSERT_GT(store->get_usage().retained_bytes, store->get_usage().live_bytes / 2);
+  map_state.is_full = file.has_competing_writer = true;
+  get_replica().merge_snapshots({{}, last_sequence});
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  scheduler.run_for(20s);
+  expect_all_blocks_readable();
+  map_state.is_full = file.has_competing_writer = false;
+  expect_resumed_store();
+  EXPECT_EQ(store->get_usage().live_bytes, versions.size() * kBlockBytes);
+}
+
 // G1
 TEST_F(SegmentPoolTest, FullFileSystemAcceptsTheAppendWindow) {
   file.free_block_count = 4000;

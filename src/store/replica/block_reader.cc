@@ -214,8 +214,11 @@ void BlockReader::report_damaged_versions(ReadIterator read, uint64_t damaged_ma
       [=, this](IoError, ReplicaState* state, const FoundVersions& found) {
         for (uint64_t mask = damaged_mask; state != nullptr && mask != 0; mask &= mask - 1) {
           const int index = std::countr_zero(mask);
-          state->mark_damaged(find_block_versions(found.runs, read->blocks[index]),
-                              read->entries[index].address);
+          const BlockIndex block = read->blocks[index];
+          const BlockEntry& entry = read->entries[index];
+          // A later version may have reused the address during the lookup.
+          if (find_entry(found.runs, block, entry.version) == entry)
+            state->mark_damaged(find_block_versions(found.runs, block), entry.address);
         }
         fail_read(read, IoError::kDamaged);
       });
