@@ -75,6 +75,33 @@ It had missed these:
 - The stored clusters of all releases open. Release 0.4.1 refused a converted cluster with "the data file has format
   version 2", and changed the size or time of none of its 189 store files. The cluster then opened again.
 
+## Independent test
+
+A tester who had not written the code read it and found two faults. Neither returned wrong data.
+
+1. **Checkpoints starved map reads.** Each checkpoint invalidates the reads in flight, and checkpoints follow each other
+   during a sweep or on a nearly full store. With simulated map reads of 30 ms, a read did not complete in 200 checkpoints.
+   That affected snapshot reads and, by code that 0.4.1 has too, guests' reads of uncached pages. A checkpoint now completes
+   only after the repeated reads in flight (`slow_map_read_test.cc`). Two options were rejected by reasoning: waiting for all
+   reads would let them starve checkpoints, and delaying only the start of an update misses a repetition that begins during it.
+2. **A read could mark an intact version as damaged.** With snapshots it matched by address, which a later version of the
+   block could reuse during the lookup. It now compares the whole entry (`ReadDoesNotMarkALaterVersionThatReusesTheAddress`).
+
+These held. The first three ran on real daemons, with stores that fafb015 had written and that were then killed. Each was
+followed by a read of the volume and `volume verify`.
+
+| Test | Runs |
+|---|---|
+| Conversion of aged stores, full and not, killed at nine breakpoints from the replay to the second checkpoint | 18 kills |
+| Conversion on full tmpfs, ext4 and XFS, and on ext4 without `map/reserve`, killed before the superblock, before the map update and after it | 12 kills |
+| Conversion with a block that is damaged on all copies and five on one, followed by overwrites and discards | 2 |
+| The reference model with half of all versions zero ranges, fills up to 400 sequences late, more deletions and slow map jobs; a quarter without snapshots | 384 with eight crashes each |
+| Unavailable versions, repairs, snapshot deletions and power losses during cleaning and scrubbing, with the marks compared after each operation | 150 of 3,000 operations |
+| Deletion of all snapshots while the simulated file system and map are full | 1 |
+
+The first conversion run passed without testing any crash: etcd was down, so each kill came before the store opened.
+The superblock's versions after the kills revealed that.
+
 ## Cost
 
 Without snapshots: millions of instructions of `remora-store-bench` in all threads, under cachegrind, in three runs each.
