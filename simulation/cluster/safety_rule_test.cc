@@ -190,7 +190,7 @@ TEST_P(SafetyRuleTest, TakeoverKeepsAWriteThatSurvivesOnlyInAFill) {
   ASSERT_TRUE(write_block(*owner));
   ASSERT_TRUE(simulation->run_for(300ms));
   reconnect_hosts(target, *second_peer);
-  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_TRUE(simulation->run_for(3500ms));  // An exclusion would record the commit point.
 
   // All three members that acknowledged the write lose it.
   get_fabric().reset_streams(owner->get_name(), target.get_name());

@@ -1,4 +1,5 @@
 // What a volume's witnesses prevent, and what they permit, when etcd cannot be trusted.
+#include "replication/owner/read_lease.h"
 #include "replication/record/ownership_state.h"
 #include "replication/record/witnesses.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
@@ -23,6 +24,14 @@ class WitnessScenarioTest : public IdleClusterFixture {
   static void destroy_host(Host& host) {
     host.get_device().mark_damaged();
     host.lose_host();
+  }
+
+  // The new epoch has no tail, which a takeover would have to copy to three hosts.
+  void restart_owner() {
+    owner->shut_down_daemon();
+    ASSERT_TRUE(cluster->run_until([&] { return owner->get_process().is_crashed(); }, 10s));
+    owner->start_daemon();
+    ASSERT_TRUE(simulation->run_for(3s));
   }
 
   // Tries to force the volume to the first of `hosts`, and stops them. The other hosts learn of
@@ -74,6 +83,14 @@ TEST_P(WitnessScenarioTest, FencedOwnerServesNothingAfterAnUnnoticedRollback) {
   expect_owner_after_recovery(*first_peer);
 }
 
+TEST_P(WitnessScenarioTest, FencedOwnerServesNothingAfterEverySealedStoreIsReplaced) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  ASSERT_TRUE(roll_back_forced_attach({first_peer, second_peer, spare}));
+  for (Host* host : {first_peer, second_peer, spare}) restart_from_snapshot(*host, {});
+  get_fabric().heal_partitions();
+  expect_no_service(*owner);
+}
+
 TEST_P(WitnessScenarioTest, TakeoverWaitsForExcludedWitnesses) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   partition_hosts({owner}, {spare, second_spare});
@@ -90,12 +107,42 @@ TEST_P(WitnessScenarioTest, TakeoverOfFourMembersInALargerClusterNeedsThree) {
   simulation->get_operator().set_draining(second_spare->get_name(), true);
   ASSERT_TRUE(simulation->run_for(2s));
   ASSERT_EQ(volume->record.members_size(), 4);
-  owner->shut_down_daemon();  // A new epoch has no tail to copy to three hosts.
-  ASSERT_TRUE(cluster->run_until([&] { return owner->get_process().is_crashed(); }, 10s));
-  owner->start_daemon();
-  ASSERT_TRUE(simulation->run_for(3s));
+  ASSERT_NO_FATAL_FAILURE(restart_owner());
   if (roll_back_forced_attach({first_peer, second_peer}))
     cluster->environment.report_violation("takeover served without a quorum of witnesses");
+}
+
+TEST_P(WitnessScenarioTest, SealOfFourHostsCountsAnExcludedWitnessAsMissing) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(restart_owner());
+  spare->get_process().crash();
+  ASSERT_TRUE(cluster->run_until([&] { return get_member(*spare).is_excluded(); }, 10s));
+  if (roll_back_forced_attach({first_peer}))
+    cluster->environment.report_violation("seal left three witnesses to the former owner");
+}
+
+TEST_P(WitnessScenarioTest, MembersRefuseAClaimThatLacksTheHoldersOfAWrite) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  const std::vector<Host*> substitutes = list_hosts(proto::ROLE_UNSPECIFIED);
+  for (Host* host : {spare, second_spare}) get_fabric().isolate_process(host->get_name());
+  for (Host* host : {first_peer, second_peer, spare, second_spare})
+    host->get_key_values().set_reachable(false);
+  const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+  ASSERT_TRUE(simulation->run_for(15s));
+  partition_hosts({owner}, {first_peer, second_peer});
+  ASSERT_TRUE(run_request(*owner, RequestKind::kWrite, 10s));
+
+  crash_hosts({owner, substitutes.at(0), substitutes.at(1)});
+  stop_placement();
+  cluster->monitor.ignore_outdated_records();
+  restore_backup(backup);
+  start_placement();
+  for (Host* host : {spare, second_spare}) get_fabric().reconnect_process(host->get_name());
+  spare->get_key_values().set_reachable(true);
+  ASSERT_TRUE(simulation->run_for(5s));
+  if (run_command(Command::kForcedAttach, *spare))
+    cluster->environment.report_violation("takeover served with an outdated membership");
+  EXPECT_TRUE(has_running_takeover(cluster->monitor.read_record(*volume)));
 }
 
 TEST_P(WitnessScenarioTest, ExcludedWitnessesVoteForTheirOwnInclusion) {
@@ -153,6 +200,19 @@ TEST_P(WitnessScenarioTest, ExcludedWitnessIsDismissedOnceFiveOthersRemain) {
   ASSERT_TRUE(simulation->run_for(8s));
   EXPECT_FALSE(is_possible_witness(volume->record, get_member(*first_peer)));
   EXPECT_TRUE(has_all_witnesses(volume->record));
+}
+
+TEST_P(WitnessScenarioTest, LeaseOnASlowClockEndsBeforeTheWaitOnAFastOne) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  Process slow_process(cluster->environment.scheduler, "slow", {.clock_rate_permille = 890});
+  Process fast_process(cluster->environment.scheduler, "fast", {.clock_rate_permille = 1110});
+  ReadLease lease(slow_process);
+  lease.extend(slow_process.get_time());
+  Timer wait_timer(fast_process);
+  wait_timer.start(ReadLease::kExpiryWait, [&] {
+    if (lease.is_valid()) cluster->environment.report_violation("lease outlasts a takeover's wait");
+  });
+  EXPECT_TRUE(simulation->run_for(2 * ReadLease::kExpiryWait));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, WitnessScenarioTest, ::testing::Range<uint64_t>(1, 5));

@@ -46,9 +46,11 @@ int count_reachable_members(const proto::VolumeRecord& record, const HostTable& 
 std::vector<uint64_t> list_abandoned_members(const VolumeLayout& layout,
                                              const proto::OwnedVolumeReport* report) {
   if (report == nullptr) return {};
-  const auto is_lost = [](const MemberView& member) {
-    const HostView& host = *member.host;
-    return host.has_lost(*member.entry) || (!host.is_up && host.is_declared_lost);
+  const auto is_removed = [](const MemberView& member) {
+    return !member.host->is_up && member.host->is_declared_lost;
+  };
+  const auto is_lost = [&](const MemberView& member) {
+    return member.host->has_lost(*member.entry) || is_removed(member);
   };
   const auto is_awaited = [&](const MemberView& member) {
     return std::ranges::count(report->awaited_replica_ids(), member.id.value()) != 0;
@@ -57,7 +59,8 @@ std::vector<uint64_t> list_abandoned_members(const VolumeLayout& layout,
       layout.count_hosts(is_awaited) < kCopyCount &&
       std::ranges::all_of(layout.get_members() | std::views::filter(is_awaited), is_lost);
   std::vector<uint64_t> ids;
-  for (const MemberView& member : layout.get_members() | std::views::filter(is_lost)) {
+  // The owner learns of a lost store itself, and must not take that for the operator's decision.
+  for (const MemberView& member : layout.get_members() | std::views::filter(is_removed)) {
     if ((can_takeover_finish && is_awaited(member)) ||
         std::ranges::count(report->awaited_witness_ids(), member.id.value()) != 0) {
       ids.push_back(member.id.value());

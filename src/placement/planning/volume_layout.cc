@@ -181,7 +181,7 @@ std::string VolumeLayout::describe_stall() const {
     if (std::ranges::count(report_->awaited_witness_ids(), member.id.value()) != 0)
       reason += fmt::format("; {}: {}", member.host->name, describe_takeover_remedy(member));
   }
-  return reason;
+  return reason + "; if three members are lost, see `remora volume salvage`";
 }
 
 int VolumeLayout::count_maintenance_deficit(bool counts_draining, const MemberView* removed) const {

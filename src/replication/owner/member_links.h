@@ -74,7 +74,7 @@ struct MemberLink {
   // See StoreUsage. The initial value applies between a handover and the first report.
   uint64_t append_window_bytes = 256 * kKiB;
   bool is_reported_lost = false;  // Its host has answered that it has lost the store.
-  bool is_abandoned = false;      // Its store or host is lost, according to the placement service.
+  bool is_abandoned = false;      // The operator has declared its host lost.
   State state = State::kNew;
   Instant failure_time{};                // When the state last became kFailed.
   Instant lease_start = Instant::min();  // When the last heartbeat that it accepted was sent.

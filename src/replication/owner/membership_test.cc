@@ -234,6 +234,8 @@ TEST_F(PartialRemovalTest, QuorumSurvivesAnotherFailureIfEtcdFailsBetweenProbeAn
   scheduler.run_for(60s);
   EXPECT_EQ(result.value_or(absl::OkStatus()).code(), kRefused);
   EXPECT_TRUE(link.is_counted());
+  const proto::Member& member = writer.get_volume().record.members(kRemoved);
+  EXPECT_TRUE(member.is_unannounced() && !member.is_witness());
 }
 
 TEST_F(PartialRemovalTest, RefusesIfOneSequenceLacksACopy) {

@@ -8,8 +8,6 @@
 namespace remora {
 namespace {
 
-bool can_answer(const MemberLink& link) { return !link.is_reported_lost && !link.is_abandoned; }
-
 bool is_reachable(const MemberLink& link) { return link.state != MemberLink::State::kFailed; }
 
 }  // namespace
@@ -19,9 +17,18 @@ bool WitnessQuorum::is_voter(const MemberLink& link) const {
   return member.is_witness() && !is_surplus_witness(record_, member);
 }
 
+// Three lost stores may have been a later owner's quorum, and may have been replaced one by one.
+MemberMask WitnessQuorum::find_expected_members() const {
+  const MemberMask kept = links_.select([](const MemberLink& link) { return !link.is_abandoned; });
+  const MemberMask lost = kept & links_.select([this](const MemberLink& link) {
+    return link.is_reported_lost && is_possible_witness(record_, link.member);
+  });
+  return links_.count_hosts(lost) < kCopyCount ? kept & ~lost : kept;
+}
+
 bool WitnessQuorum::has_quorum(LinkPredicate has_voted) const {
   const MemberMask voters = links_.select(std::bind_front(&WitnessQuorum::is_voter, this));
-  const MemberMask remaining = voters & links_.select(can_answer);
+  const MemberMask remaining = voters & find_expected_members();
   const MemberMask votes = remaining & links_.select([&](const MemberLink& link) {
     return !link.is_suspended && has_voted(link);
   });
@@ -41,7 +48,7 @@ bool WitnessQuorum::is_seal(LinkPredicate has_replied) const {
   const MemberMask missing = links_.select([&](const MemberLink& link) {
     return is_possible_witness(record_, link.member) && !has_replied(link);
   });
-  if (links_.count_hosts(missing) >= kCopyCount && (missing & links_.select(can_answer)) != 0)
+  if (links_.count_hosts(missing) >= kCopyCount && (missing & find_expected_members()) != 0)
     return false;
   return !is_quorum_required() || has_quorum(has_replied);
 }
@@ -63,8 +70,8 @@ Instant WitnessQuorum::find_lease_start() const {
 
 MemberMask WitnessQuorum::find_awaited_witnesses(bool is_sealing) const {
   if (is_sealing ? is_seal(is_reachable) : has_quorum(is_reachable)) return 0;
-  return links_.select([&](const MemberLink& link) {
-    return !is_reachable(link) && can_answer(link) &&
+  return find_expected_members() & links_.select([&](const MemberLink& link) {
+    return !is_reachable(link) &&
            (is_sealing ? is_possible_witness(record_, link.member) : is_voter(link));
   });
 }

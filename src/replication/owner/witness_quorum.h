@@ -31,6 +31,7 @@ class WitnessQuorum {
 
  private:
   bool is_voter(const MemberLink& link) const;
+  MemberMask find_expected_members() const;
   bool is_seal(LinkPredicate has_replied) const;
 
   const HostContext& host_;
