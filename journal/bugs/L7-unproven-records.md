@@ -41,3 +41,5 @@ acknowledge a write, as the replacement of a failed host requires. etcd is lost,
 and `--lost A,B` are the same as if D had never joined, and that recovery must succeed. Only the operator knows of D.
 
 The remainder is fixed in 0.5.0 by [the proof by members](../proof-by-members.md), which needs no count of hosts.
+
+**Since 0.5.0.** [Witnesses](../witnesses.md) replace the host counts, and close the remaining case: one of three members proves nothing.

@@ -11,3 +11,5 @@
 - **Test:** `test_store_formatted_between_two_recoveries_proves_nothing`.
 
 In 0.5.0 [the proof by members](../proof-by-members.md) replaces `replacement_revision`.
+
+**Since 0.5.0.** With [witnesses](../witnesses.md), a formatted store is an unseen member, and needs no other evidence.

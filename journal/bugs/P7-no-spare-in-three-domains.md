@@ -9,3 +9,5 @@
 - **Cost:** one field in the owner's report. Writes are slow until the mean latency of up to 10 s shows the fault. An owner
   of version 0.4.0 reports nothing.
 - **Tests:** `SlowMemberGetsASpareInAClusterOfThreeDomains`, and the planner's scenarios.
+
+**Since 0.5.0.** Two [standing spares](../witnesses.md#spares) have replaced this fix.
