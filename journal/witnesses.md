@@ -54,6 +54,8 @@ spare receives a write only if two members are late or dead.
 
 - One more heartbeat in four, and one more swap for each added or included member.
 - Three silent members of five, or two of four, now need `host remove`; new spares used to end that wait. That includes the loss of two of three domains.
+- After a fourth member's removal, the quorum falls to two only once the other three have stored that. A host that is lost in between needs
+  `host remove` (3 of 12,000 seeds). Lowering it in advance would leave every volume of four members unproven after two losses.
 - With fewer than five domains, a write that a copy has missed may span two domains instead of three.
 
 ## G69

@@ -153,10 +153,14 @@ void Simulation::replace_lost_hosts_if_blocked() {
            (has_two_damaged_members(volume->record) ||
             std::ranges::any_of(volume->record.members(), is_lost));
   };
-  // One of three witnesses is no quorum, and in a larger cluster neither are two of four.
+  // One of three witnesses is no quorum, and in a larger cluster neither are two of four. Nor are
+  // two of three, until all three have stored the removal of the fourth.
   const auto lacks_witnesses = [&](const MonitoredVolume* volume) {
-    return !has_all_witnesses(volume->record) && has_two_damaged_members(volume->record) &&
-           std::ranges::any_of(volume->record.members(), is_witness_candidate);
+    const proto::VolumeRecord& record = volume->record;
+    return !has_all_witnesses(record) &&
+           std::ranges::any_of(record.members(), is_witness_candidate) &&
+           (has_two_damaged_members(record) ||
+            record.witness_quorum() > compute_witness_quorum(record));
   };
   const auto is_deletion_blocked = [&](const MonitoredVolume* volume) {
     return has_two_damaged_members(cluster_.monitor.read_record(*volume));
