@@ -13,6 +13,9 @@ A change now needs a quorum of the earlier record's witnesses. A record is prove
 A replaced, formatted or rolled-back store is simply unseen, because the record names the store. Nothing else about the cluster matters, so the counts,
 `replacement_revision`, `lost_store_digest`, the `replaced-store` keys and the exception for an intact etcd are gone.
 
+With 3 of 12 hosts absent, 1 of 24 volumes was unproven in each of three runs: the one with members on all three.
+The cost is in small clusters. If two of a volume's three stores are lost together with etcd, its data is now unproven, and the operator accepts it.
+
 ## What the review of the rule changed
 
 | Case | Result |

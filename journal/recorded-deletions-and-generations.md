@@ -41,6 +41,9 @@ because two generations can have the same number. The count of copies was a guar
 Wrong guess: that the id in the seal is enough for G84. A host can store the seal and lose its reply. The recovery then continues without
 it and may omit its volume, under the very id that the label has. So the generation also records whether it lists every sealed replica.
 
+Second wrong guess: that any sealed store may be formatted once its volumes are listed. Simulator seed 2492 unmounted an intact store just
+after its seal. It returned without a watermark and was formatted, although that needs only two other copies. The rule now covers only rolled-back stores.
+
 Found on the way: a running daemon compared only the generation's number. It now freezes the metadata for another id, as a booting one did.
 
 ## Forced deletions

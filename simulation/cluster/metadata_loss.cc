@@ -3,7 +3,9 @@
 #include "base/check.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
+#include "metadata/unproven_records.h"
 #include "metadata/watermarks.h"
+#include "replication/protocol/volume_markers.h"
 
 namespace remora::sim {
 namespace {
@@ -37,7 +39,15 @@ void MetadataLoss::check_generation(const KeyValue& change) {
   spdlog::info("generation: {}", generation.ShortDebugString());
   if (!generation.is_frozen()) return check_rebuilt_records(generation);
   freeze_time_ = environment_.scheduler.get_time();
-  is_partial_ = std::ranges::any_of(generation.running_recovery().lost_hosts(),
+  declared_lost_hosts_ = {generation.running_recovery().lost_hosts().begin(),
+                          generation.running_recovery().lost_hosts().end()};
+  // An unfinished recovery may have written the record.
+  for (const MonitoredVolume* volume : cluster_.monitor.list_revived_volumes()) {
+    const Epoch epoch(cluster_.monitor.read_record(*volume).epoch());
+    if (metadata::get_generation(epoch) > generation.number())
+      revived_ids_.emplace(volume->record.id());
+  }
+  is_partial_ = std::ranges::any_of(declared_lost_hosts_,
                                     [this](const std::string& host) {
                                       return !cluster_.get_host(host).is_lost();
                                     }) ||
@@ -58,6 +68,12 @@ void MetadataLoss::check_rebuilt_records(const proto::Generation& generation) {
   }
   if (is_partial_ || lacks_store) cluster_.monitor.clear_confirmed_changes();
   cluster_.monitor.check_confirmed_changes();
+  for (const MonitoredVolume* volume : cluster_.monitor.list_revived_volumes()) {
+    const VolumeId id(volume->record.id());
+    if (revived_ids_.insert(id).second && generation.lists_sealed_replicas() &&
+        has_surveyed_marker(id))
+      environment_.report_violation("recorded deletion undone: volume={}", volume->record.name());
+  }
   is_partial_ |= !generation.lists_sealed_replicas();  // A host has failed during the seal.
   cluster_.monitor.handle_recovery(is_partial_);
   for (const MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
@@ -67,6 +83,21 @@ void MetadataLoss::check_rebuilt_records(const proto::Generation& generation) {
                                     volume->record.name());
     }
   }
+}
+
+bool MetadataLoss::has_surveyed_marker(VolumeId id) const {
+  for (const auto& host : cluster_.hosts) {
+    if (declared_lost_hosts_.contains(host->get_name())) continue;
+    for (const auto& device : host->get_devices()) {
+      if (device->get_store() == nullptr || device->is_damaged() ||
+          device->has_failed_since(freeze_time_))
+        continue;
+      for (const DeletedReplica& marker : device->get_store()->get_deleted_replicas()) {
+        if (is_volume_marker_id(marker.id, id) && marker.revision != 0) return true;
+      }
+    }
+  }
+  return false;
 }
 
 void MetadataLoss::schedule_loss(Duration duration) {
@@ -184,7 +215,12 @@ void MetadataLoss::resolve_unseen_stores(Operator& administrator) {
         is_damaged ? rpc::kDiscardStore : rpc::kReadmitStore, host->get_name(), report->path(),
         is_damaged || !is_store_verifiable(*host, report->path()));
   }
-  if (std::exchange(has_readmitted_store_, false)) return start_recovery();
+  // Data is accepted only once the lost stores have been replaced.
+  const bool has_unproven_data = std::ranges::any_of(
+      cluster_.monitor.list_live_volumes(), [this](const MonitoredVolume* volume) {
+        return !metadata::is_data_proven(cluster_.monitor.read_record(*volume));
+      });
+  if (std::exchange(has_readmitted_store_, false) || has_unproven_data) return start_recovery();
   for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
     if (!volume->record.has_missing_proof()) continue;
     const Host& host = *environment_.get_random().draw_element(cluster_.hosts);
@@ -237,14 +273,15 @@ size_t MetadataLoss::count_intact_hosts(const proto::VolumeRecord& record) const
   return hosts.size();
 }
 
-// The operator knows which attachments its commands have fenced.
+// The operator knows which attachments its commands have fenced, and that at most two stores
+// are lost.
 bool MetadataLoss::accept_current_attachments(const proto::RecoveryReport& report) {
   const size_t previous_count = accepted_volumes_.size();
   for (const proto::RecoveryReport::UnprovenVolume& entry : report.unproven_volumes()) {
     const bool is_data_current = entry.missing_proof().is_data_current();
     ++environment_.counters[is_data_current ? "record: unproven attachment" : "record: unproven"];
     const MonitoredVolume& volume = cluster_.monitor.get_volume(entry.name());
-    if (!is_partial_ && is_data_current &&
+    if (!is_partial_ && (is_data_current || report.unsurveyed_hosts().empty()) &&
         !volume.ownership.is_fenced_by_command(AttachmentId(volume.record.attachment().id()))) {
       accepted_volumes_.insert(entry.name());
     }

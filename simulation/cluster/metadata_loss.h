@@ -43,6 +43,8 @@ class MetadataLoss {
   void schedule_repetition();
   void check_generation(const KeyValue& change);
   void check_rebuilt_records(const proto::Generation& generation);
+  // True if a store that the last recovery must have surveyed has the volume's marker.
+  bool has_surveyed_marker(VolumeId id) const;
   // True if the store is undamaged and etcd has its watermark, so that it needs no --force.
   bool is_store_verifiable(const Host& host, const std::string& path) const;
   // Counts the hosts with a counted member that the last recovery must have surveyed.
@@ -60,6 +62,8 @@ class MetadataLoss {
   KeyValueService::Backup backup_;
   std::set<std::string> absent_hosts_;  // Recoveries declare them lost, and accept no volume.
   std::set<std::string> accepted_volumes_;
+  std::set<std::string> declared_lost_hosts_;  // By the last recovery that has frozen the metadata.
+  std::set<VolumeId> revived_ids_;             // Deleted, and then restored by a recovery.
   Duration freeze_time_{};
   bool is_partial_ = false;  // The last recovery has lacked hosts or devices that will return.
   bool is_pending_ = false;

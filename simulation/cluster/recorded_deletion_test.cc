@@ -116,6 +116,29 @@ TEST_P(RecordedDeletionTest, RolledBackStoreIsKeptInAGenerationWithTheNumberOfIt
     cluster->environment.report_violation("store erased that the recovery has not seen");
 }
 
+TEST_P(RecordedDeletionTest, RecordOfAMemberThatMissedAnEpochIsUnproven) {
+  first_peer->get_process().crash();
+  ASSERT_TRUE(run_command(Command::kAttach, *owner));
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return volume->record.opened_epoch() == volume->record.epoch(); }, 5s));
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts({first_peer}));
+  if (!cluster->monitor.read_record(*volume).has_missing_proof())
+    cluster->environment.report_violation("outdated record proven");
+}
+
+TEST_P(RecordedDeletionTest, IntactStoreWithoutAWatermarkIsKeptDespiteItsSeal) {
+  stop_placement();
+  first_peer->get_key_values().set_reachable(false);
+  ASSERT_NO_FATAL_FAILURE(run_recovery(all_hosts));
+  StorageSnapshot hidden_store = restart_from_snapshot(*first_peer, {});
+  first_peer->get_key_values().set_reachable(true);
+  ASSERT_TRUE(simulation->run_for(5s));
+  restart_from_snapshot(*first_peer, std::move(hidden_store));
+  ASSERT_TRUE(simulation->run_for(20s));
+  if (!first_peer->find_store_failure("has no watermark"))
+    cluster->environment.report_violation("store erased without proof");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RecordedDeletionTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace

@@ -72,6 +72,7 @@ TEST_F(FileDataDirectoryTest, ReadsTheLabelOfTheLastReleaseAndItsOwn) {
   label.removed_hosts.emplace(0x12, "generations");
   label.sealed_generation_id = UINT64_MAX;
   label.generation_ids = {{1, 0}, {16, UINT64_MAX}};
+  std::ofstream(parent.get_path("store/log")).close();  // Only a store gets a label.
   bool is_written = false;
   directory->write_label(label, [&](const absl::Status& status) { is_written = status.ok(); });
   ASSERT_TRUE(run_until(*reactor, [&] { return is_written; }));

@@ -94,9 +94,9 @@ absl::Status check_volumes_are_listed(const ListingFacts& facts) {
     // A recovery may have seen a later state of a rolled-back store.
     is_listed = !has_missed_recovery(*facts.store, generation) ||
                 (recorded != nullptr && recorded->listed_generation() == generation);
-  } else if (is_sealed_by_current_generation(facts)) {
-    is_listed = true;
-    is_own |= label.rolled_back_store_id == id;  // It has had a watermark.
+  } else if (label.rolled_back_store_id == id && is_sealed_by_current_generation(facts)) {
+    // Any other store without a watermark may be an intact third copy, and awaits the operator.
+    is_listed = is_own = true;
   }
   if (!is_listed) return make_error("the last `remora metadata recover` has not seen it");
   if (!is_own) return make_error("nothing shows that it belongs to this cluster");

@@ -98,6 +98,9 @@ TEST(StoreAdmissionTest, RolledBackStoreIsListedOnlyByTheGenerationThatHasSealed
   proto::Generation incomplete = make_generation(1, 101);
   incomplete.set_lists_sealed_replicas(false);
   EXPECT_FALSE(is_listed(incomplete));
+  label.rolled_back_store_id = StoreId();
+  EXPECT_FALSE(is_listed(make_generation(1, 101)));
+  label.rolled_back_store_id = kStoreId;
   store.replicas.push_back({.promised_epoch = Epoch(1)});  // The files were exchanged since.
   EXPECT_FALSE(is_listed(make_generation(1, 101)));
 }

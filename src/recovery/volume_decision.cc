@@ -97,8 +97,13 @@ bool abandon_unsurveyed_members(const SurveyScope& scope, const Remains& volume,
     });
   }
   if (std::ssize(scope.list_unsurveyed_members(accepted)) >= kCopyCount) return false;
-  remove_members(accepted, [&](const auto& member) { return !scope.is_surveyed(member); });
-  if (accepted.members().empty()) return false;
+  const auto is_surveyed = [&](const auto& member) { return scope.is_surveyed(member); };
+  if (std::ranges::none_of(accepted.members(), is_surveyed)) return false;
+  // A member whose store was replaced stays listed until the repair, like any lost member.
+  remove_members(accepted, [&](const proto::Member& member) {
+    const bool is_lost = scope.has_surveyed_host(member.host()) && !scope.has_store(member);
+    return !is_surveyed(member) && !is_lost;
+  });
   for (proto::Member& member : *accepted.mutable_members()) member.set_is_excluded(false);
   record = std::move(accepted);
   return true;

@@ -266,6 +266,7 @@ def test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachmen
     assert recover_metadata(cluster, lost_hosts)["unproven_volumes"] == [
         {"name": "db", "may_lack_later_writes": False, "awaited_hosts": lost_hosts}]
     assert guest.volume.attach("host0", is_forced=True) == guest.uri
+    guest.check_content()
     cluster.restart(*lost_hosts)
     guest.write()
     guest.check_content()
@@ -363,10 +364,7 @@ def test_rolled_back_store_is_formatted_after_a_recovery(cluster):
     # It may have lost the only seal of a takeover.
     wait_for_condition(cluster, "or were rolled back, add `--accept-unproven db`")
     recover_metadata(cluster, options="--accept-unproven db")
-    wait_until(lambda: "is formatted, and" in cluster.read_log("host1")
-               or "has not seen it" in (cluster.get_host("host1")["store_failure"] or ""),
-               description="the format or its refusal")
-    assert "is formatted, and" in cluster.read_log("host1")
+    wait_until(lambda: "is formatted, and" in cluster.read_log("host1"), description="the format")
     wait_until(lambda: cluster.run("status")["health"] == "ok", description="the repair")
     guest.connect(guest.volume.attach("host0"))
     guest.check_content()
