@@ -114,6 +114,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 
 - [baseline](baseline.md): The first complete version's figures.
 - [benchmark-shapes](benchmark-shapes.md): Drains of large volumes and full hosts.
+- [real-host-benchmark](real-host-benchmark.md): A drain with dense data, a cold map and busy guests.
 - [load-generator](load-generator.md): The load generator's own limit.
 - [read-checker](read-checker.md): Checking every read while timing.
 
