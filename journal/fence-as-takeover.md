@@ -22,3 +22,13 @@ replacement delay when a down source has a destination that is up. The members m
 **Model.** The fence took `ownership.pml` from 9.5 to 12.2 million states. The first property, that a destination which has served
 always keeps the volume, was wrong: a forced attach that precedes the fence has ended it. The model also let a successor use one
 reply to its release twice, which no earlier takeover had exposed.
+The first guard against that
+also hid the violation of another rule.
+
+**Mistakes that the simulator found.**
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A fenced destination still read | The source authorized forwarded reads by a record whose swap etcd had applied, but not answered | They wait while such a swap runs |
+| The fence passed the volume to a destination that had ended its guest | A failed preparation ended the attachment, although etcd had recorded it | Only the record ends it |
+| A volume was deleted during a fence | The deletion took a fenced attachment for none, but a destination may have the right to the volume | It needs `--force` until the fence has finished |

@@ -119,6 +119,23 @@ TEST_P(FenceScenarioTest, FencedDestinationCannotReadThroughASourceThatAwaitsEtc
   EXPECT_FALSE(run_request(*destination, RequestKind::kRead, 2s));
 }
 
+TEST_P(FenceScenarioTest, DeletionWaitsUntilTheFenceHasRemovedTheAttachment) {
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  for (const auto& first : cluster->hosts) {
+    for (const auto& second : cluster->hosts) {
+      if (first != second) get_fabric().block_link(first->get_name(), second->get_name());
+    }
+  }
+  Operator& client = simulation->get_operator();
+  client.send_command(Command::kAttach, *volume, destination->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->has_guest(); }, 1s));
+  client.send_command(Command::kFence, *volume, destination->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_fence(); }, 4s));
+  client.send_command(Command::kDelete, *volume, "");
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_FALSE(volume->is_deleted());
+}
+
 TEST_P(FenceScenarioTest, FinishesAfterTheCrashOfItsDeputyAndItsLeader) {
   auto& placement = *cluster->placements.at(0);
   get_fabric().block_link(placement.get_process().get_name(), owner->get_name());

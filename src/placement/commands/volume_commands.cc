@@ -177,8 +177,13 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
         if (record.has_missing_proof() && !deletion.is_forced) {
           return done(metadata::check_record_is_proven(record));
         }
-        if (has_guest(record) && !is_host_being_fenced(record, record.attachment().host()) &&
-            !deletion.is_forced) {
+        if (is_host_being_fenced(record, record.attachment().host()) && !deletion.is_forced) {
+          return done(absl::FailedPreconditionError(
+              fmt::format("volume '{}' may be served by host '{}' or by its migration's "
+                          "destination until the fence has finished",
+                          record.name(), record.attachment().host())));
+        }
+        if (has_guest(record) && !deletion.is_forced) {
           return done(absl::FailedPreconditionError(fmt::format(
               "volume '{}' is attached to host '{}'; detach it first, or pass --force if "
               "its takeover cannot finish",
