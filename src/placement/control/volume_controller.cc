@@ -414,6 +414,9 @@ void VolumeController::detach_internally(const VersionedVolume& volume) {
   spdlog::info("volume {}: ending the internal attachment on {}", volume.record.name(),
                attachment.host());
   has_attempted_repair_ = true;
+  // The delay doubles for each attachment, and not for each repetition of its detach.
+  if (std::exchange(last_detached_id_, attachment.id()) == attachment.id())
+    internal_attachment_count_ = std::max(internal_attachment_count_ - 1, 0);
   reattach_timer_.start(
       advance_backoff(internal_attachment_count_, kMinReattachDelay, kMaxReattachDoublings),
       [this] { request_run_(); });

@@ -102,6 +102,7 @@ class VolumeController {
   std::optional<proto::Event> deferred_event_;
   bool has_attempted_repair_ = false;  // Since the members' hosts last changed.
   int internal_attachment_count_ = 0;  // Since the volume last needed none.
+  uint64_t last_detached_id_ = 0;      // Of the last internal attachment that was asked to end.
   Timer reattach_timer_;
   InternalOwnerTracker internal_owner_;
   Timer internal_owner_timer_;
