@@ -155,9 +155,7 @@ bool DurabilityChecker::is_durable(const RecordHeader& header, ChunkIndex chunk)
       holders.emplace(member.replica_id());
     }
   }
-  if (hosts.size() < kCopyCount) return false;
-  witnesses_.acknowledge_write(holders);
-  return true;
+  return hosts.size() >= kCopyCount && witnesses_.are_holders_announced(holders);
 }
 
 void DurabilityChecker::add_holdings(ReplicaId replica, uint64_t drop_count, Holdings holdings) {

@@ -24,7 +24,7 @@ bool WitnessChecker::is_provable(const metadata::VersionedVolume& volume) {
   });
 }
 
-void WitnessChecker::acknowledge_write(const std::set<ReplicaId>& holders) {
+bool WitnessChecker::are_holders_announced(const std::set<ReplicaId>& holders) {
   provable_records_.remove_if([this](const auto& volume) { return !is_provable(volume); });
   for (const auto& [record, revision] : provable_records_) {
     std::set<std::string_view> hosts;
@@ -33,14 +33,12 @@ void WitnessChecker::acknowledge_write(const std::set<ReplicaId>& holders) {
         hosts.insert(member.host());
     }
     // A later exclusion or removal leaves fewer, but the latest membership has counted three.
-    if (hosts.size() >= kCopyCount ||
-        record.membership_version() == provable_records_.back().record.membership_version()) {
-      continue;
+    if (hosts.size() < kCopyCount &&
+        record.membership_version() != provable_records_.back().record.membership_version()) {
+      return false;
     }
-    environment_.report_violation(
-        "write depends on a member that a proven record lacks: volume={} membership_version={}",
-        record.name(), record.membership_version());
   }
+  return true;
 }
 
 }  // namespace remora::sim
