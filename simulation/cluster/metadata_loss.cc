@@ -181,8 +181,8 @@ void MetadataLoss::create_recovery() {
   recovery_.emplace(process_, network_, key_values_, std::move(options));
 }
 
-bool MetadataLoss::run_partial_recovery(std::set<std::string> absent_hosts) {
-  absent_hosts_ = std::move(absent_hosts);
+bool MetadataLoss::run_partial_recovery(const std::set<std::string>& absent_hosts) {
+  absent_hosts_ = absent_hosts;
   create_recovery();
   std::optional<bool> has_succeeded;
   recovery_->start([&](const auto& report) { has_succeeded = report.ok(); });

@@ -27,7 +27,7 @@ class MetadataLoss {
   void declare_absent(const std::string& host) { absent_hosts_.insert(host); }
   // Runs one recovery with `--lost` for `absent_hosts`, and does not repeat it. Returns whether it
   // has succeeded.
-  [[nodiscard]] bool run_partial_recovery(std::set<std::string> absent_hosts);
+  [[nodiscard]] bool run_partial_recovery(const std::set<std::string>& absent_hosts);
   void kill_recovery() { recovery_.reset(); }
   void accept_volume(const std::string& name) { accepted_volumes_.insert(name); }
   // Follows docs/recovery.md for stores that the recovery has not seen, and for their volumes.
