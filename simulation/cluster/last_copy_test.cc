@@ -1,0 +1,85 @@
+// Reads and deletions while the only intact or reachable copy of a write is on one host.
+#include "simulation/cluster/bit_rot.h"
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class LastCopyTest : public IdleClusterFixture {
+ protected:
+  static Replica& get_replica(Host& host) {
+    return *host.get_device().get_store()->get_replicas().at(0);
+  }
+  static void corrupt_all_blocks(Host& host) {
+    host.get_device().mark_damaged();
+    DiskImage& image = host.get_device().get_disk().get_image();
+    for (const uint64_t offset : list_attested_offsets(image)) image.flip_bit(offset, 0);
+  }
+  // Sends the last request of a `volume salvage` that has copied the writes through `end_sequence`.
+  void finish_salvage(Sequence end_sequence) {
+    PlacementInstance& placement = *cluster->placements.at(0);
+    Process process(cluster->environment.scheduler, "client");
+    SimulatedNetwork network(get_fabric(), process, PeerRole::kAdministrator);
+    const std::string name = "placement";  // Of its certificate.
+    rpc::Channel channel(process, name,
+                         [&] { return network.connect(placement.get_address(), name); });
+    proto::VolumeRecord record = volume->record;
+    record.set_committed_sequence(end_sequence.value());
+    std::optional<absl::Status> status;
+    channel.call(rpc::kFinishSalvage, record, 5s,
+                 [&](const auto& result) { status = result.status(); });
+    ASSERT_TRUE(cluster->run_until([&] { return status.has_value(); }, 10s));
+    ASSERT_EQ(status, absl::OkStatus());
+  }
+};
+
+// W67.
+TEST_P(LastCopyTest, ReadOfADamagedBlockRejectsAnOlderVersionOnASpare) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  stop_placement();  // It would promote the spare.
+  partition_hosts({owner}, {first_peer});
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(500ms));
+  partition_hosts({owner}, {spare});
+  reconnect_hosts(*owner, *first_peer);
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(1500ms));
+
+  partition_hosts({owner, second_peer}, {first_peer});
+  get_fabric().reset_streams(owner->get_name(), spare->get_name());
+  reconnect_hosts(*owner, *spare);
+  for (Host* host : {owner, second_peer}) corrupt_all_blocks(*host);
+  EXPECT_FALSE(run_request(*owner, RequestKind::kRead, 5s));
+  EXPECT_FALSE(get_replica(*owner).get_damaged_blocks().empty());
+
+  get_fabric().heal_partitions();
+  EXPECT_TRUE(cluster->run_until([&] { return cluster->find_guest(*volume)->is_idle(); }, 30s));
+}
+
+// L59.
+TEST_P(LastCopyTest, SalvagePermitsNoDeletionOfAWriteWithoutACommitPoint) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  const std::string placement_name = cluster->placements.at(0)->get_process().get_name();
+  for (const Host* host : {owner, first_peer}) {
+    get_fabric().block_link(host->get_name(), placement_name);
+  }
+  ASSERT_TRUE(simulation->run_for(10s));
+  const Sequence end_sequence = get_replica(*second_peer).get_commit_point();
+  ASSERT_NO_FATAL_FAILURE(finish_salvage(end_sequence));
+  ASSERT_TRUE(write_block(*owner));
+  partition_hosts({owner}, {second_peer});  // Before a heartbeat carries the commit point.
+
+  Operator& administrator = simulation->get_operator();
+  administrator.force_deletion(*volume);
+  ASSERT_TRUE(cluster->run_until([&] { return administrator.get_pending_count() == 0; }, 60s));
+  if (volume->is_deleted()) {
+    return cluster->environment.report_violation("write after a salvage deleted");
+  }
+  EXPECT_TRUE(absl::IsFailedPrecondition(administrator.get_last_status()));
+  EXPECT_EQ(get_replica(*second_peer).get_commit_point(), end_sequence);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, LastCopyTest, ::testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace remora::sim
