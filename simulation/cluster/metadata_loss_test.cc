@@ -41,6 +41,53 @@ class MetadataLossTest : public IdleClusterFixture {
   void start_quiet_cluster(size_t host_count) {
     start_cluster(host_count, [](Parameters& parameters) { parameters.key_values = {}; });
   }
+
+  // Migrates the volume to `second_peer`, stops all processes, and restores an earlier etcd backup.
+  void restore_record_with_two_counted_members() {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+    stop_placement();
+    restart_from_snapshot(*first_peer, {});
+    ASSERT_TRUE(cluster->run_until(
+        [&] { return std::ranges::any_of(volume->record.members(), &proto::Member::is_excluded); },
+        10s));
+    const KeyValueService::Backup backup = get_etcd().take_backup();
+    owner_snapshot = owner->get_device().take_snapshot();
+    start_placement();
+    ASSERT_TRUE(simulation->run_for(30s));
+    ASSERT_TRUE(run_command(Command::kMigrate, *second_peer));
+    ASSERT_TRUE(write_block(*second_peer));
+
+    for (const auto& host : cluster->hosts) host->get_process().crash();
+    stop_placement();
+    restore_backup(backup);
+  }
+
+  // Calls `stop_process` for all hosts but the claimant as soon as a takeover has opened its epoch.
+  void check_unstored_epoch_serves_no_read(absl::FunctionRef<void(Process&)> stop_process) {
+    Host& claimant = *list_hosts(proto::ROLE_FULL).at(0);
+    const uint64_t epoch = volume->record.epoch();
+    simulation->get_operator().send_command(Command::kDetach, *volume, "");
+    ASSERT_TRUE(simulation->run_for(5s));
+    const uint64_t read_count = cluster->environment.counters["guest: read"];
+    force_attach(claimant);
+    ASSERT_TRUE(cluster->run_until(
+        [&] {
+          return volume->has_guest() && volume->record.opened_epoch() == volume->record.epoch();
+        },
+        10s));
+    ASSERT_GT(volume->record.epoch(), epoch);
+    // The seal's lease would allow reads for another second.
+    for (const auto& host : cluster->hosts) {
+      if (host.get() != &claimant) stop_process(host->get_process());
+    }
+    cluster->schedule_bursts(500ms);
+    ASSERT_TRUE(simulation->run_for(900ms));
+    if (cluster->environment.counters["guest: read"] != read_count) {
+      cluster->environment.report_violation("an epoch served that no member knows of");
+    }
+  }
+
+  StorageSnapshot owner_snapshot;  // From the time of the restored backup.
 };
 
 TEST_P(MetadataLossTest, GuestKeepsRunningOnAnEmptyEtcdAndThroughTheRecovery) {
@@ -154,21 +201,7 @@ TEST_P(MetadataLossTest, RunningHostsDoNotRecreateTheirDeletedReplicas) {
 }
 
 TEST_P(MetadataLossTest, SealOfAnOutdatedRecordWithTwoCountedMembersNeedsAReply) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
-  stop_placement();
-  restart_from_snapshot(*first_peer, {});
-  ASSERT_TRUE(cluster->run_until(
-      [&] { return std::ranges::any_of(volume->record.members(), &proto::Member::is_excluded); },
-      10s));
-  const KeyValueService::Backup backup = get_etcd().take_backup();
-  start_placement();
-  ASSERT_TRUE(simulation->run_for(30s));
-  ASSERT_TRUE(run_command(Command::kMigrate, *second_peer));
-  ASSERT_TRUE(write_block(*second_peer));
-
-  for (const auto& host : cluster->hosts) host->get_process().crash();
-  stop_placement();
-  restore_backup(backup);
+  ASSERT_NO_FATAL_FAILURE(restore_record_with_two_counted_members());
   restart_from_snapshot(*owner, {});
   ASSERT_TRUE(simulation->run_for(10s));
 
@@ -176,6 +209,16 @@ TEST_P(MetadataLossTest, SealOfAnOutdatedRecordWithTwoCountedMembersNeedsAReply)
   recover_metadata();
   EXPECT_TRUE(simulation->check_recovery());
   EXPECT_EQ(&get_owner(), second_peer);
+}
+
+// The owner's own reply satisfies the witnesses' rule, and its store is as old as the backup.
+TEST_P(MetadataLossTest, SealOfTwoCountedMembersNeedsATrustedReply) {
+  ASSERT_NO_FATAL_FAILURE(restore_record_with_two_counted_members());
+  restart_from_snapshot(*owner, std::move(owner_snapshot));
+  ASSERT_TRUE(simulation->run_for(10s));
+  const proto::VolumeRecord record = cluster->monitor.read_record(*volume);
+  EXPECT_LT(record.opened_epoch(), record.epoch());
+  EXPECT_FALSE(is_frozen());
 }
 
 TEST_P(MetadataLossTest, RebuiltRecordOmitsAMemberWhoseRemovalNoReplicaStored) {
@@ -272,29 +315,20 @@ TEST_P(MetadataLossTest, ReleaseDoesNotOvertakeTheRecordThatNamesItsSuccessor) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+// Four hosts require no quorum of witnesses, which would also delay the service.
 TEST_P(MetadataLossTest, TakeoverServesOnlyOnceItsMembersKnowOfIt) {
+  start_quiet_cluster(4);
+  check_unstored_epoch_serves_no_read([](Process& process) { process.pause(); });
+}
+
+TEST_P(MetadataLossTest, TakeoverWaitsForPausedWitnesses) {
   start_quiet_cluster(5);
-  Host& claimant = *list_hosts(proto::ROLE_FULL).at(0);
-  const uint64_t epoch = volume->record.epoch();
-  simulation->get_operator().send_command(Command::kDetach, *volume, "");
-  ASSERT_TRUE(simulation->run_for(5s));
-  const uint64_t read_count = cluster->environment.counters["guest: read"];
-  force_attach(claimant);
-  ASSERT_TRUE(cluster->run_until(
-      [&] {
-        return volume->has_guest() && volume->record.opened_epoch() == volume->record.epoch();
-      },
-      10s));
-  ASSERT_GT(volume->record.epoch(), epoch);
-  // The seal's lease would allow reads for another second.
-  for (const auto& host : cluster->hosts) {
-    if (host.get() != &claimant) host->get_process().pause();
-  }
-  cluster->schedule_bursts(500ms);
-  ASSERT_TRUE(simulation->run_for(900ms));
-  if (cluster->environment.counters["guest: read"] != read_count) {
-    cluster->environment.report_violation("an epoch served that no member knows of");
-  }
+  check_unstored_epoch_serves_no_read([](Process& process) { process.pause(); });
+}
+
+TEST_P(MetadataLossTest, TakeoverWaitsForCrashedWitnesses) {
+  start_quiet_cluster(5);
+  check_unstored_epoch_serves_no_read([](Process& process) { process.crash(); });
 }
 
 TEST_P(MetadataLossTest, OwnerThatMissesTheNewGenerationCommitsNothing) {

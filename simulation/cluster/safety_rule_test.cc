@@ -184,6 +184,8 @@ TEST_P(SafetyRuleTest, TakeoverKeepsAWriteThatSurvivesOnlyInAFill) {
   partition_hosts({&target}, {second_peer, spare});
   ASSERT_NO_FATAL_FAILURE(start_blocked_fill(target));
 
+  // An exclusion of `target` would record the commit point in etcd.
+  owner->get_key_values().set_reachable(false);
   // The fill copies a write that is above the last commit point that its target received.
   StorageSnapshot snapshot = prepare_rollback(*spare);
   partition_hosts({owner}, {&target});
@@ -367,7 +369,7 @@ TEST_P(SafetyRuleTest, SourceDoesNotSendATakeoversRecordToItsSuccessor) {
   client.set_draining(second_peer->get_name(), true);
   ASSERT_TRUE(
       cluster->run_until([&] { return key_values.get_request_count() > initial_count; }, 5s));
-  partition_hosts({spare}, {owner, first_peer, second_peer});
+  partition_hosts({spare, second_spare}, {owner, first_peer, second_peer});
   client.send_command(Command::kForcedAttach, *volume, spare->get_name());
   ASSERT_TRUE(cluster->run_until([&] { return volume->record.is_forced(); }, 50ms));
 
