@@ -25,6 +25,21 @@ A second model reviewer read the later changes, up to f921fa2. The rest of them 
 | `simulation.cc` | **Weaker:** lost hosts are also replaced for a revived volume with two damaged members, which can hide a blocked live volume in that seed. |
 | `metadata_loss.cc` | **Weaker:** a revived volume is detached before its forced deletion. |
 
+A third model reviewer read the changes of the checkers and the simulated operator for witnesses, command tokens and fences, up to d3a68a82,
+and d024143b. That reviewer wrote the change in the first row, which therefore still needs an independent review. The verdicts rest on reading.
+
+| Change | Verdict |
+|---|---|
+| `simulation.cc`: `is_takeover_blocked` | **Weaker than required:** one lost counted member suffices to replace all lost hosts after 10 s. The design waits only if further members are lost or not intact. Seeds miss a takeover that waits needlessly, and never run `host remove`. |
+| `simulation.cc`: `lacks_witnesses` | Weaker, as the quorum requires. It can hide another blocked volume in that seed. |
+| `convergence.cc` | Five members are permitted, as required. It checks neither that two spares exist nor that every member has become a witness. |
+| `metadata_loss.cc` | **Weaker than required:** the recovery's own `lists_sealed_replicas` and `lost_hosts` disable the checks for unrecovered and unproven volumes. Nothing checks that a skipped host had a fault. |
+| `command_checker.cc` | Stricter: it checks when etcd applies a change, and a direct successor needs a `volume migrate`. That permission never expires; such successors were exempt before. |
+| `ownership_checker.cc` | Fences add checks and the exemptions that they need. **Weaker than required:** it accepts the record's `keeps_destination` without checking its cause. |
+| `volume_monitor.cc` | `ignore_outdated_records` is used only by the witnesses' scenarios. Seeds are unaffected. |
+| `witness_checker.cc` | New. It calls the product's `is_record_proven`, so that predicate has no independent oracle here. |
+| `durability_checker.cc`, `tracked_store.cc`, `operator.cc` | As strict or stricter. A renamed replica counts as deleted. `fault_injector.cc` and `storage_faults.cc` are unchanged. |
+
 ## Mutations
 
 Of 98 rules, 91 were detected, and the two that are declared redundant were not. Five more survived:
@@ -50,6 +65,22 @@ At abd07f9, 94 of 98 rules were detected. The two redundant ones passed 20,000 s
 | `fill_grows_target` | Survived. The confirmation of a resize makes each member read the new size from etcd. | The target cannot reach etcd. |
 | `exclusion_records_commit_point` | Only the convergence check failed. | The new owner writes, which reuses a committed sequence. |
 | `command_has_deadline` | The scenario continued after its violation, and aborted in the fixture. | It stops at the violation. |
+
+### Third run, with five members
+
+At d3a68a82, 137 of 145 rules were detected: 81 by scenarios, 23 by unit tests, and 33 by seeds, the last at seed 1163 (`lease_on_every_read`).
+The unchanged code passed those tests and the first 3,000 seeds, which was each rule's limit. The two redundant rules survived, and six more:
+
+| Rule | Cause | Change |
+|---|---|---|
+| `start_at_coverage` | The fill's target was excluded, which records the commit point. | The owner cannot reach etcd. |
+| `hand_over_own_record` | The claim sealed the second spare, which fenced the source before its release. | Both spares are partitioned from the source. |
+| `opening_stored_before_serving` | With five hosts, the witnesses' quorum also delays the service. | The scenario has four hosts. The quorum has its own rule, `opening_needs_quorum`. |
+| `seal_needs_one_reply` | Three missing witnesses also block the seal. | In a new scenario, the owner's rolled-back store replies. |
+| `seal_all_but_two` | The witnesses' rule overlaps it. | The mutation removes both, and fails seed 511. |
+| `recovery_needs_proof` | Not determined. Earlier runs needed more than 3,000 seeds too. | None in this run. |
+
+The first five are detected after these changes.
 
 ## Tests without their fixes
 
