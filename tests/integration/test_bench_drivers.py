@@ -211,8 +211,9 @@ def is_process_running(pid):
 @requires_rig
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_rig_leaves_no_process_after_a_signal(tmp_path, signal_number):
-    command = [sys.executable, "-m", "bench.real", *SMALL_RIG_ARGUMENTS.split(),
-               "--output-directory", tmp_path]
+    # A shell's background job ignores SIGINT, and its children inherit that.
+    command = ["env", "--default-signal=INT", sys.executable, "-m", "bench.real",
+               *SMALL_RIG_ARGUMENTS.split(), "--output-directory", tmp_path]
     with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY, stderr=subprocess.PIPE,
                           text=True) as driver:
         assert any("filling the volumes" in line for line in driver.stderr)
