@@ -78,7 +78,7 @@ The unchanged code passed those tests and the first 3,000 seeds, which was each 
 | `opening_stored_before_serving` | With five hosts, the witnesses' quorum also delays the service. | The scenario has four hosts. The quorum has its own rule, `opening_needs_quorum`. |
 | `seal_needs_one_reply` | Three missing witnesses also block the seal. | In a new scenario, the owner's rolled-back store replies. |
 | `seal_all_but_two` | The witnesses' rule overlaps it. | The mutation removes both, and fails seed 511. |
-| `recovery_needs_proof` | Not determined. Earlier runs needed more than 3,000 seeds too. | None in this run. |
+| `recovery_needs_proof` | It needs more than 3,000 seeds. | Seed 14453 detects it. |
 
 The first five are detected after these changes.
 
