@@ -9,7 +9,7 @@ cd "$(dirname "$0")/.."
 readonly lanes=(
   "lint unit integration faults"
   "package qemu upgrade model"
-  "asan simulator"
+  "simulator asan"
   "tsan fuzz tidy"
 )
 readonly min_core_count_for_concurrent_lanes=16
