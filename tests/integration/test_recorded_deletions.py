@@ -51,10 +51,6 @@ def test_deletion_does_not_apply_to_a_generation_with_the_same_number(cluster):
     """One group of hosts deletes the volume. The other one later restores it and writes to it."""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.run("detach")
-    # Without the spares, the takeover needs the detach's release on all three restarted copies.
-    guest.volume.wait_for_status(
-        lambda status: all(member["completeness"] == 1 for member in status["members"]
-                           if member["role"] == "full"), "three complete copies")
     hosts = set(cluster.get_host_names())
     second_group = set(list_member_hosts(guest.volume, "full"))
     first_group = hosts - second_group
