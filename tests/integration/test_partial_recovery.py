@@ -82,7 +82,8 @@ def test_returning_hosts_keep_the_only_copies(cluster):
     guest = Guest(volume)
     guest.fill()
     data_hosts = set(list_member_hosts(volume)) - set(empty_hosts)
-    cluster.kill(*data_hosts)
+    cluster.kill("host0")  # First, because the owner would add a spare for a killed member.
+    cluster.kill(*data_hosts - {"host0"})
     cluster.restart(*empty_hosts)
     replace_etcd(cluster)
     assert recover_metadata(cluster, data_hosts)["volume_count"] == 0
