@@ -77,6 +77,8 @@ def wait_for_condition(cluster, text):
 def test_returning_hosts_keep_the_only_copies(cluster):
     """L6: two members that never created their replicas are no proof of a deletion."""
     volume = Volume(cluster, "db", 4 * MIB)
+    (unlisted_host,) = set(cluster.get_host_names()) - set(list_member_hosts(volume))
+    cluster.run(f"host drain {unlisted_host}")  # Otherwise the kills could add a spare there.
     empty_hosts = [list_member_hosts(volume, role)[-1] for role in ("full", "spare")]
     cluster.kill(*empty_hosts)
     guest = Guest(volume)
