@@ -59,7 +59,8 @@ def test_host_without_etcd_is_reported_and_does_not_restart_under_its_guest(clus
 def test_status_names_a_volume_whose_request_does_not_complete(cluster):
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
-    guest.volume.wait_for_trimmed_spare()
+    for host in guest.volume.get_hosts_without_copy():  # A spare that has the block serves it.
+        wait_until(lambda: cluster.run("status") and cluster.get_host(host)["live_bytes"] == 0)
     remote_hosts = guest.volume.get_remote_hosts()
     cluster.kill(*remote_hosts)
     guest.write(BLOCK_BYTES)
