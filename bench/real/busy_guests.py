@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from bench.commands import make_command
+from bench.real.threads import read_thread_usage
 
 MEAN_BURST_S = 0.005
 
@@ -24,8 +25,8 @@ def start_busy_guests(cores: Sequence[int]) -> list[int]:
 
 
 def get_runnable_time_s(pid: int) -> float:
-    running_ns, waiting_ns, _ = map(int, Path(f"/proc/{pid}/schedstat").read_text().split())
-    return (running_ns + waiting_ns) / 1e9
+    usage = read_thread_usage(Path(f"/proc/{pid}"))
+    return usage.running_s + usage.waiting_s
 
 
 def run_bursts(core: int) -> None:

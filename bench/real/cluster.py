@@ -16,17 +16,20 @@ from bench.real.rig import (CLUSTER_DIRECTORY, HOSTS, SWITCH_ADDRESS, get_addres
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 HTTP_PORT = 9400
-METRIC_PATTERN = re.compile(r'^remora_(\w+)\{(?:.*operation="(\w+)")?.*\} (\S+)$', re.MULTILINE)
+METRIC_PATTERN = re.compile(r"^remora_(\w+)\{(.*)\} (\S+)$", re.MULTILINE)
+# A thread's name loses its index.
+SUFFIX_PATTERN = re.compile(r'\b(?:(?:cause|le|operation)="([^"]+)|thread="([a-z]+))')
 
 
 def get_metrics(host: str) -> dict[str, float]:
-    """Sums over all labels but `operation`, which becomes a suffix, as in `name:read`."""
+    """Sums over all labels but SUFFIX_PATTERN's. Their sorted values are suffixes: `name:read`."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{get_address(host)}:{HTTP_PORT}/metrics", timeout=TIMEOUT_S) as reply:
         text = reply.read().decode()
     metrics: dict[str, float] = collections.defaultdict(float)
-    for name, operation, value in METRIC_PATTERN.findall(text):
-        metrics[f"{name}:{operation}" if operation else name] += float(value)
+    for name, labels, value in METRIC_PATTERN.findall(text):
+        suffixes = sorted(map("".join, SUFFIX_PATTERN.findall(labels)))
+        metrics[":".join([name, *suffixes])] += float(value)
     return metrics
 
 
@@ -71,8 +74,12 @@ class RigCluster:
         wait_until(lambda: all(get_metrics(host)["store_capacity_bytes"] for host in HOSTS),
                    description="every store to open", timeout_s=DATA_TIMEOUT_S)
 
+    def get_host_pids(self) -> dict[str, int]:
+        return {entry["name"]: entry["pid"] for entry in self.run_cli("dev status")["processes"]
+                if entry["name"] in HOSTS}
+
     def pin_io_threads(self) -> None:
-        pids = {entry["name"]: entry["pid"] for entry in self.run_cli("dev status")["processes"]}
+        pids = self.get_host_pids()
         for host, reserved_cores in zip(HOSTS, self.layout.reserved):
             if named_cores := {f"io{index}": core for index, core in enumerate(reserved_cores)}:
                 ThreadPinner(pids[host], named_cores, self.layout.shared).start_pinning()

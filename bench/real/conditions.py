@@ -12,6 +12,7 @@ from bench.real.cluster import get_metrics
 from bench.real.generator import Generator
 from bench.real.rig import HOSTS, Devices
 from bench.real.shape import DATABASE_HOSTS, Shape, compute_fullness
+from bench.real.threads import ThreadUsage, read_process_threads
 from tests.support.waiting import wait_until
 
 MIN_FULLNESS = 0.75
@@ -39,13 +40,15 @@ class Snapshot:
     steal_time_s: float
     guest_runnable_times_s: list[float]
     metrics: dict[str, dict[str, float]]
+    threads: dict[str, dict[str, ThreadUsage]]
 
 
-def take_snapshot(guest_pids: Sequence[int]) -> Snapshot:
+def take_snapshot(guest_pids: Sequence[int], host_pids: Mapping[str, int]) -> Snapshot:
     steal_tick_count = int(Path("/proc/stat").read_text().split()[8])
+    threads = {host: read_process_threads(pid) for host, pid in host_pids.items()}
     return Snapshot(time.monotonic(), steal_tick_count / os.sysconf("SC_CLK_TCK"),
                     list(map(get_runnable_time_s, guest_pids)),
-                    {host: get_metrics(host) for host in HOSTS})
+                    {host: get_metrics(host) for host in HOSTS}, threads)
 
 
 def check_map_misses(generator: Generator, devices: Devices, shape: Shape) -> Check:

@@ -14,11 +14,12 @@ from bench.real.busy_guests import start_busy_guests
 from bench.real.cluster import RigCluster, update_configuration
 from bench.real.conditions import Check, check_map_misses, check_timed_steps, take_snapshot
 from bench.real.cores import CoreLayout, ThreadPinner, make_pinned_command
-from bench.real.figures import make_drain_figures
+from bench.real.figures import compute_role_thread_rates, make_drain_figures
 from bench.real.floors import run_probe
 from bench.real.generator import Generator
 from bench.real.rig import CLUSTER_DIRECTORY, HOSTS, Devices, create_network
 from bench.real.shape import DATABASE_HOSTS, Shape
+from bench.real.threads import format_thread_table, make_thread_figures
 from bench.report import Figure
 from bench.systems import is_fully_replicated
 from tests.support.waiting import wait_until
@@ -99,14 +100,20 @@ class RigDrain:
                      other_cores or [first_core]).pin_new_threads()
         guest_pids = start_busy_guests(
             self.layout.shared if "busy" in self.shape.conditions else [])
+        host_pids = cluster.get_host_pids()
         snapshots = {}
         for step in TIMED_STEPS:
             generator.run_until_step(step)
-            snapshots[step] = take_snapshot(guest_pids)
+            snapshots[step] = take_snapshot(guest_pids, host_pids)
             self._print_progress(f"step `{step}`")
         report = generator.run_until_report()
         checks += check_timed_steps(snapshots, report["result"]["destination"])
-        return list(make_drain_figures(report, floor, snapshots)), checks
+        thread_rates = compute_role_thread_rates(snapshots, report["result"]["destination"])
+        thread_table = format_thread_table(thread_rates)
+        self.run.report_path.with_suffix(".threads.md").write_text(thread_table + "\n")
+        print(thread_table, file=sys.stderr)
+        return [*make_drain_figures(report, floor, snapshots),
+                *make_thread_figures(thread_rates)], checks
 
     def _fill_and_age(self, cluster: RigCluster) -> Generator:
         command = make_command(

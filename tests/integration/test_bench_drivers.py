@@ -176,6 +176,7 @@ def test_real_shape_drains_under_all_conditions(tmp_path):
     assert result.returncode == 0, result.stderr
     assert "| `real`: conditions held (1 is yes) | 1 |" in result.stdout
     assert "ratio to the floor" in result.stdout
+    assert "| destination during | io0 |" in (tmp_path / "build0-run1-real.threads.md").read_text()
     report = json.loads((tmp_path / "build0-run1-real.json").read_text())
     assert report["passed"]
     assert report["read_back_bytes"] > 0
@@ -191,8 +192,8 @@ def test_dense_condition_requires_a_full_store_that_cleans(live_bytes, cleaned_b
     start = {"store_written_bytes_total": 9000, "store_cleaned_bytes_total": 9000}
     end = {"store_capacity_bytes": 1000, "store_live_bytes": live_bytes,
            "store_written_bytes_total": 9500, "store_cleaned_bytes_total": 9000 + cleaned_bytes}
-    checks = check_stores("host0", ["host0"], Snapshot(0, 0, [], {"host0": start}),
-                          Snapshot(1, 0, [], {"host0": end}))
+    checks = check_stores("host0", ["host0"], Snapshot(0, 0, [], {"host0": start}, {}),
+                          Snapshot(1, 0, [], {"host0": end}, {}))
     assert [check.measure for check in checks if check.value < check.minimum] == expected_failures
 
 
