@@ -56,15 +56,35 @@ The hook still detaches all volumes once one is written, because the others may 
 - A storage migration's FIFO delays the first write while it exists, not while it has a reader.
 - A killed monitor refuses new migrations, and delays the writes of a running one. `remora-activate` restarts the background processes.
 
-## Limits
+## The cases that the first design left open
 
-- Without libvirt, nothing says whether a pause was a migration's. A vhost-user destination ends if it starts while the resumed source runs.
-  Otherwise the caller must end one instance, as with any shared disk.
-- A domain of 0.4.1 has no monitor until `remora-activate` has run, and migrates as it did.
-- A second migration's job hides the end of the first. That matters only if the first destination is still prepared, and the source
-  first writes during the second job, which libvirt or the hook then refuses.
-- The source cancels only the volume that it writes. Its requests to another can fail until the hook has killed the destination and returned that one.
-- libvirt ignores a failure to save its status file, as on a full `/run`. The monitor then reports an outdated phase.
+**A second job hid the end of the first.** The phase said that *a* migration runs, but not which. The monitor now also reports the job's
+`asyncStarted`, which the destination's hook records in the preparation. Any other job counts as a resume. The daemon's memory was rejected
+for that, because a reload loses it. libvirt before 8.5 saves no start time.
+
+**The source's other volumes failed (W99).** A destination's attempt to write switches over every volume that the source has not cancelled.
+
+| Option | Result |
+|---|---|
+| The source cancels all volumes before it writes | Simultaneous first writes still split them. |
+| One volume decides before the others switch over | Adds a round trip and a commit to every pause. |
+| **A former owner asks the monitor before it fails a request** | Chosen. If libvirt has resumed the guest, requests wait for the volume's return, as those of vhost-user do. They fail once the destination has written. |
+
+The query runs only for a request after the release, so a successful migration never makes it. Waiting without it would deadlock a
+`volume migrate --force` during the memory copy, because QEMU's pause awaits those requests.
+
+**libvirt ignores a failure to save its status file.** Each write during a migration now also checks that the file's file system is writable, and has
+an inode and 1 MiB free. Otherwise a new migration is refused, and writes wait until the file has been replaced or the preparation ends.
+
+That covers only a failure whose cause lasts until a write. No complete fix exists. Take a successful migration's last write before the pause, and a resumed
+source's first write after saves that failed at `open()`, as with `EMFILE`. The NBD bytes and all of libvirt's files are equal, yet the first must
+be acknowledged and the second must not. Only libvirtd's memory differs. A query for each write would stop the guest whenever libvirtd restarts, and
+is no proof either: libvirt sets the state `running` after it has started the CPUs. inotify sees failed writes but no failed `open()`, and allows 128 instances for each user.
+
+**Without libvirt** the same two executions are equal for an NBD server, and no file differs. So the caller must choose the instance, as with any shared disk. One
+command does that (`test_one_command_selects_the_writing_instance_without_libvirt`). [guarantees.md](../docs/guarantees.md#two-instances-of-a-vm) states both limits.
+
+A domain of 0.4.1 has no monitor until `remora-activate` has run, and migrates as it did.
 
 ## The attachment's state machine
 

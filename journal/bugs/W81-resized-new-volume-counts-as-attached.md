@@ -14,4 +14,4 @@
 - **Cost:** one more field in the volume's record.
 - **Test:** `ConfirmedChangeGivesANewVolumeNoEpoch`.
 
-**Later.** The hook now waits for the takeover that begins a move: see [the design](../one-writing-instance.md).
+**Later.** The hook now waits for the takeover that begins a move (`test_storage_migration_waits_for_the_takeover_that_moves_a_new_volume`).

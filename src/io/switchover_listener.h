@@ -13,10 +13,17 @@ enum class OutgoingPhase : char {
   kUnmonitored = 'u',     // The export has never had a monitor.
   kQueryPending = 'q',    // The monitor has not answered for the current status file yet.
   kMonitorFailed = 'f',   // It has exited, or the status file is inaccessible.
+  kUnsaved = 'x',         // libvirt may have failed to replace the status file, which it ignores.
   kNeverPaused = 'n',     // No migration runs, and none can have sent all of the guest's state.
   kMigrating = 'm',       // One runs, so libvirt has not resumed the guest after it.
   kSwitchingOver = 's',   // The same, and it has paused the guest.
   kMayHaveResumed = 'r',  // None runs, and an earlier one may have sent all of the guest's state.
+};
+
+// A monitor's answer.
+struct [[gnu::packed]] OutgoingStatus {
+  OutgoingPhase phase;
+  uint64_t job_id;  // The start time of libvirt's job. Zero without a job, or before libvirt 8.5.
 };
 
 // The attachment, as the export of a domain that has migrated here uses it.
@@ -46,6 +53,8 @@ class SwitchoverListener {
   virtual bool admit_writes() = 0;
   // Never blocks. Call it again later after kQueryPending.
   virtual OutgoingPhase poll_outgoing_phase() = 0;
+  // Of the answer that poll_outgoing_phase() has last returned.
+  virtual uint64_t get_outgoing_job_id() const { return 0; }
 };
 
 }  // namespace remora

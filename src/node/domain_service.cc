@@ -19,7 +19,10 @@ void add_domain_handler(const AttachmentTable& attachments, rpc::Server& server)
         DomainWriteGate* gate = attachments.find_write_gate(id);
         if (gate == nullptr || !report.is_claimed()) return responder.reply(report);
         gate->query_outgoing_phase(
-            [report, responder = std::move(responder)](OutgoingPhase phase) mutable {
+            [report, responder = std::move(responder)](OutgoingStatus status) mutable {
+              const OutgoingPhase phase = status.phase;
+              report.set_job_id(status.job_id);
+              report.set_is_status_unsaved(phase == OutgoingPhase::kUnsaved);
               report.set_is_migrating_out(phase == OutgoingPhase::kMigrating ||
                                           phase == OutgoingPhase::kSwitchingOver);
               report.set_has_failed_monitor(phase == OutgoingPhase::kMonitorFailed);

@@ -11,6 +11,15 @@ constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 100ms;
 constexpr Duration kQueryTimeout = 1500ms;  // Below the timeout of rpc::kInspectDomain.
 
+// A later job hides the end of the migration for which the hook has prepared `destination`.
+OutgoingPhase get_migration_phase(OutgoingStatus status, const proto::VirtualMachine& destination) {
+  const bool has_job =
+      status.phase == OutgoingPhase::kMigrating || status.phase == OutgoingPhase::kSwitchingOver;
+  const bool is_later_job =
+      has_job && destination.source_job_id() != 0 && destination.source_job_id() != status.job_id;
+  return is_later_job ? OutgoingPhase::kMayHaveResumed : status.phase;
+}
+
 }  // namespace
 
 DomainWriteGate::DomainWriteGate(EventLoop& loop, Attachment& attachment,
@@ -22,6 +31,21 @@ DomainWriteGate::DomainWriteGate(EventLoop& loop, Attachment& attachment,
       failure_timer_(loop) {
   listener.set_attachment(*this);
   attachment.set_write_gate([this] { return admit_source_writes() && listener_.admit_writes(); });
+  attachment.set_resume_query(
+      [this](const proto::VirtualMachine& destination, Callback<void(bool)> done) {
+        query_outgoing_phase([destination, done = std::move(done)](OutgoingStatus status) mutable {
+          done(get_migration_phase(status, destination) == OutgoingPhase::kMayHaveResumed);
+        });
+      });
+}
+
+DomainWriteGate::~DomainWriteGate() {
+  attachment_.set_write_gate({});
+  attachment_.set_resume_query({});
+}
+
+OutgoingStatus DomainWriteGate::poll_status() {
+  return {listener_.poll_outgoing_phase(), listener_.get_outgoing_job_id()};
 }
 
 AttachmentId DomainWriteGate::find_destination() const {
@@ -39,14 +63,14 @@ MigrationPause DomainWriteGate::get_migration_pause() {
              : MigrationPause::kExpected;
 }
 
-void DomainWriteGate::query_outgoing_phase(Callback<void(OutgoingPhase)> done) {
+void DomainWriteGate::query_outgoing_phase(Callback<void(OutgoingStatus)> done) {
   poll_until_answered(loop_.get_time() + kQueryTimeout, std::move(done));
 }
 
-void DomainWriteGate::poll_until_answered(Instant deadline, Callback<void(OutgoingPhase)> done) {
-  const OutgoingPhase phase = listener_.poll_outgoing_phase();
-  if (phase != OutgoingPhase::kQueryPending) return done(phase);
-  if (loop_.get_time() >= deadline) return done(OutgoingPhase::kMonitorFailed);
+void DomainWriteGate::poll_until_answered(Instant deadline, Callback<void(OutgoingStatus)> done) {
+  const OutgoingStatus status = poll_status();
+  if (status.phase != OutgoingPhase::kQueryPending) return done(status);
+  if (loop_.get_time() >= deadline) return done({OutgoingPhase::kMonitorFailed, 0});
   loop_.start_timer(loop_.get_time() + 1ms,
                     lifetime_.guard([this, deadline, done = std::move(done)]() mutable {
                       poll_until_answered(deadline, std::move(done));
@@ -56,7 +80,8 @@ void DomainWriteGate::poll_until_answered(Instant deadline, Callback<void(Outgoi
 bool DomainWriteGate::admit_source_writes() {
   const AttachmentId destination_id = find_destination();
   if (destination_id == AttachmentId()) return true;
-  switch (listener_.poll_outgoing_phase()) {
+  const proto::VolumeRecord& record = attachment_.get_owner()->get_effective_record();
+  switch (get_migration_phase(poll_status(), record.successor().attachment().vm())) {
     case OutgoingPhase::kUnmonitored:
     case OutgoingPhase::kNeverPaused:
     case OutgoingPhase::kMigrating:
@@ -72,7 +97,15 @@ bool DomainWriteGate::admit_source_writes() {
         spdlog::warn(
             "volume {}: writes wait, because the monitor of its migrating domain does not answer; "
             "run remora-activate on this host, which loses nothing",
-            attachment_.get_owner()->get_record().name());
+            record.name());
+      }
+      break;
+    case OutgoingPhase::kUnsaved:
+      if (!std::exchange(has_logged_monitor_failure_, true)) {
+        spdlog::warn(
+            "volume {}: writes wait, because libvirt cannot save the status file of its migrating "
+            "domain; destroy the destination's instance, and free space in /run/libvirt/qemu",
+            record.name());
       }
       break;
     case OutgoingPhase::kQueryPending:

@@ -10,6 +10,7 @@ namespace remora {
 //
 // - A source that libvirt may have resumed cancels the migration's preparation before it writes.
 //   That swap excludes the release and the destination's takeover, and either excludes the swap.
+// - Its requests to a volume that has already switched over wait until that one returns.
 // - A destination writes once the migration is final for all of the domain's volumes.
 //
 // libvirt saves its status file before it resumes a source, so the check misses no later write.
@@ -17,11 +18,11 @@ class DomainWriteGate final : public IncomingAttachment {
  public:
   // `attachment` outlives this object. `listener` may be destroyed directly before it.
   DomainWriteGate(EventLoop& loop, Attachment& attachment, SwitchoverListener& listener);
-  ~DomainWriteGate() override { attachment_.set_write_gate({}); }
+  ~DomainWriteGate() override;
 
   MigrationPause get_migration_pause();
   // A monitor that does not answer in time counts as failed. `done` may run at once.
-  void query_outgoing_phase(Callback<void(OutgoingPhase)> done);
+  void query_outgoing_phase(Callback<void(OutgoingStatus)> done);
 
   bool is_migration_aborted() const override { return attachment_.is_migration_aborted(); }
   void finalize_migration(Callback<void()> done) override;
@@ -31,7 +32,8 @@ class DomainWriteGate final : public IncomingAttachment {
  private:
   // Returns the destination that the hook has prepared for a migration from this owner, or zero.
   AttachmentId find_destination() const;
-  void poll_until_answered(Instant deadline, Callback<void(OutgoingPhase)> done);
+  OutgoingStatus poll_status();
+  void poll_until_answered(Instant deadline, Callback<void(OutgoingStatus)> done);
   bool admit_source_writes();
   void cancel_preparation(AttachmentId destination_id);
   void schedule_retry(Duration delay);

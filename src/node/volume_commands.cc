@@ -243,7 +243,9 @@ absl::StatusOr<Attachment*> VolumeCommands::open_destination(
     const proto::VirtualMachine& recorded_vm = record.successor().attachment().vm();
     if (request.has_vm() && successor->is_prepared() &&
         (request.vm().uuid() != recorded_vm.uuid() ||
-         (request.vm().is_incoming() && !recorded_vm.is_incoming()))) {
+         (request.vm().is_incoming() &&
+          (!recorded_vm.is_incoming() ||
+           request.vm().source_job_id() != recorded_vm.source_job_id())))) {
       successor->start_preparation(record, request, StoreId());
     }
     return successor;

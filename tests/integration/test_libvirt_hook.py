@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import nbd
 import pytest
@@ -393,3 +393,25 @@ def test_unprivileged_hook_opens_a_disk_only_to_the_process_of_its_domain(deploy
         deployment.wait_until_up("host3")
     domain.run_hook("release")
     assert list(deployment.directory.glob("host3/run/guests/*.pid")) == []
+
+
+def test_storage_migration_waits_for_the_takeover_that_moves_a_new_volume(deployment):
+    """W81"""
+    for host in ("host3", "host4"):
+        deployment.add_host(host)
+    volume = Volume(deployment.administrator, "data", 4 * MIB)
+    drained_host = min(set(volume.get_status()["replica_hosts"]) - {"host0"})
+    paused_hosts = [drained_host, *volume.get_hosts_without_copy()]
+    for host in paused_hosts:
+        deployment.pause(host)
+    deployment.administrator.run(f"host drain {drained_host}")
+    wait_until(lambda: any("claimed epoch" in deployment.read_log(f"host{index}")
+                           for index in range(5)), description="the takeover")
+    domain = Domain(deployment, "host0", ["data"])
+    with ThreadPoolExecutor() as executor:
+        migration = executor.submit(domain.receive_migration)
+        assert not wait([migration], timeout=1).done, migration.exception()
+        for host in paused_hosts:
+            deployment.resume(host)
+        migration.result().write_all()
+    assert get_hosts([volume]) == {("host0", None)}

@@ -3,7 +3,7 @@
 import socket
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import nbd
 import pytest
@@ -13,6 +13,7 @@ from tests.integration.test_libvirt_hook import BLOCK, DOMAIN_UUID, Domain, get_
 from tests.support.cluster import MIB, CommandError
 from tests.support.hook_processes import kill_hook_processes, wait_for_hook_exit
 from tests.support.nbd_handle import NbdHandle
+from tests.integration.test_devices import run_or_skip
 from tests.support.waiting import wait_until
 
 deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
@@ -27,27 +28,40 @@ sys.stdin.read()
 
 
 class MonitoredDomain(Domain):
-    def __init__(self, deployment):
+    def __init__(self, deployment, pid_directory):
         super().__init__(deployment, "host0")
-        self.pid_directory = deployment.directory
+        self.pid_directory = pid_directory
 
     def run_hook(self, operation, *options):
         super().run_hook(operation, "--pid-directory", self.pid_directory, *options)
 
-    def save_status(self, state, reason, phase=None):
-        job = f"<job async='migration out' phase='{phase}'/>" if phase else ""
+    def save_status(self, state, reason, phase=None, job_id=1):
+        job = f"<job async='migration out' phase='{phase}' asyncStarted='{job_id}'/>"
+        job = job if phase else ""
         path = self.pid_directory / "web.xml.new"
         path.write_text(f"<domstatus state='{state}' reason='{reason}'>{job}</domstatus>")
         path.rename(path.with_suffix(""))
 
 
 @pytest.fixture
-def source(deployment, volumes, monkeypatch):
+def pid_directory(request, deployment):
+    """An indirect parameter has the options of a tmpfs to mount there."""
+    directory = deployment.directory / "state"
+    directory.mkdir()
+    if hasattr(request, "param"):
+        run_or_skip("mount", "--types=tmpfs", f"--options={request.param}", "tmpfs", directory)
+    yield directory
+    if hasattr(request, "param"):
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.fixture
+def source(deployment, volumes, pid_directory, monkeypatch):
     (deployment.directory / "virsh").symlink_to("/bin/true")  # For the background process.
     monkeypatch.setenv("PATH", str(deployment.directory), prepend=":")
-    domain = MonitoredDomain(deployment).start()
+    domain = MonitoredDomain(deployment, pid_directory).start()
     domain.save_status("running", "booted")
-    command = [sys.executable, "-c", QEMU_MOCK, deployment.directory / "web.pid",
+    command = [sys.executable, "-c", QEMU_MOCK, pid_directory / "web.pid",
                "-uuid", str(DOMAIN_UUID)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as qemu:
         qemu.stdout.readline()
@@ -113,6 +127,79 @@ def test_destination_writes_no_volume_after_the_abort_of_one(deployment, volumes
         volume.run("migrate", "--to host1 --force")
     volumes[1].run("abort-migration")
     assert_writes_fail(destination)
+
+
+def test_second_migration_does_not_hide_the_end_of_the_first(deployment, source):
+    """L38"""
+    destination = resume_both_instances(deployment, source)
+    source.save_status("running", "migration canceled", "begin3", job_id=2)
+    deployment.reload_host("host0")
+    source.handles["log"].pwrite(BLOCK, 0)
+    assert_writes_fail(destination)
+
+
+def fill_file_system(directory):
+    with pytest.raises(OSError, match="No space left"):
+        for index in range(100):
+            (directory / f"{index}.fill").write_bytes(bytes(MIB))
+
+
+@pytest.mark.parametrize("pid_directory", ["size=4m", "nr_inodes=8"], indirect=True)
+def test_source_does_not_write_while_its_status_file_may_be_outdated(deployment, source):
+    """L38"""
+    destination = start_migration(deployment, source)
+    fill_file_system(source.pid_directory)
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(assert_writes_fail, source)
+        wait_until(lambda: write.done() or "cannot save the status" in deployment.read_log("host0"))
+        (source.pid_directory / "0.fill").unlink()
+        (source.pid_directory / "1.fill").unlink()
+        assert not wait([write], timeout=0.3).done
+        destination.write_all()
+        write.result()
+
+
+@pytest.mark.parametrize("pid_directory", ["size=4m"], indirect=True)
+def test_migration_is_refused_while_the_status_file_cannot_be_saved(deployment, volumes, source):
+    fill_file_system(source.pid_directory)
+    with pytest.raises(CommandError, match="cannot save the status file"):
+        Domain(deployment, "host1").add_metadata(source).receive_migration()
+    source.write_all()
+    assert get_hosts(volumes) == {("host0", None)}
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_resumed_source_waits_for_a_volume_that_has_switched_over(deployment, volumes, source,
+                                                                  is_reloaded):
+    """W99"""
+    destination = resume_both_instances(deployment, source)
+    source.handles["log"].pwrite(BLOCK, 0)
+    assert_writes_fail(destination)
+    wait_until(lambda: volumes[0].get_status()["owner"] == "host1")
+    if is_reloaded:
+        deployment.reload_host("host0")
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(source.handles["data"].pwrite, b"y" * 4096, 0)
+        wait_until(lambda: write.done() or "has resumed here" in deployment.read_log("host0"))
+        destination.stop()
+        write.result()
+    assert source.handles["data"].pread(4096, 0) == b"y" * 4096
+    assert get_hosts(volumes) == {("host0", None)}
+
+
+@pytest.mark.parametrize("command", ["abort-migration", "migrate"])
+def test_one_command_selects_the_writing_instance_without_libvirt(deployment, volumes, command):
+    volume = volumes[0]
+    source, destination = NbdHandle(), NbdHandle()
+    source.connect_uri(volume.run("attach", "--host host0")["nbd_uri"])
+    destination.connect_uri(volume.run("prepare-migration", "--to host1")["nbd_uri"])
+    volume.run(command, "--to host1" if command == "migrate" else "")
+    selected, excluded = (destination, source) if command == "migrate" else (source, destination)
+    for _ in range(2):
+        with pytest.raises(nbd.Error, match="not permitted"):
+            excluded.pwrite(bytes(len(BLOCK)), 0)
+        selected.pwrite(BLOCK, 0)
 
 
 def crash_destination(deployment, destination):

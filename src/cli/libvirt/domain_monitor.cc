@@ -32,7 +32,7 @@ void answer_queries(const LibvirtDomain& domain, const Process& qemu, const Virs
     const auto status = virsh.get_domain_status(domain.name);  // Must follow the queries.
     if (!status.ok()) return;
     for (const FileDescriptor& connection : connections)
-      send(connection.get(), &status->outgoing_phase, sizeof(OutgoingPhase), MSG_NOSIGNAL);
+      send(connection.get(), &status->outgoing, sizeof(OutgoingStatus), MSG_NOSIGNAL);
   }
 }
 

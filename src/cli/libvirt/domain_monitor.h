@@ -1,5 +1,5 @@
 // libvirt runs no hook on the source of a migration, and only root can read its status file. So a
-// background process, the domain's monitor, tells the daemon that file's OutgoingPhase on request.
+// background process, the domain's monitor, tells the daemon that file's OutgoingStatus on request.
 #pragma once
 
 #include "cli/libvirt/libvirt_links.h"

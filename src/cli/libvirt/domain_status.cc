@@ -57,7 +57,8 @@ absl::StatusOr<DomainStatus> parse_domain_status(const std::string& status_xml) 
   if (!document.load_string(status_xml.c_str()) || document.child("domstatus").empty())
     return absl::InvalidArgumentError("expected XML with the root element <domstatus>");
   const pugi::xml_node status = document.child("domstatus");
-  return DomainStatus{get_incoming_phase(status), get_outgoing_phase(status)};
+  const uint64_t job_id = status.child("job").attribute("asyncStarted").as_ullong();
+  return DomainStatus{get_incoming_phase(status), {get_outgoing_phase(status), job_id}};
 }
 
 absl::Status log_kill_reason(const std::string& domain_name, const std::string& volume,

@@ -20,7 +20,7 @@ enum class IncomingPhase : char {
 
 struct DomainStatus {
   IncomingPhase incoming_phase;
-  OutgoingPhase outgoing_phase;
+  OutgoingStatus outgoing;
 };
 
 std::string get_status_path(const std::string& pid_directory, const std::string& domain_name);

@@ -35,7 +35,7 @@ TEST(DomainStatusTest, SourceMayHaveResumedUnlessItMigratesOrHasNeverPaused) {
       {"state='running' reason='unpaused'", "async='save'", kMayHaveResumed},
       {"", "", kMayHaveResumed}};
   for (const auto& [status, job, expected_phase] : cases)
-    EXPECT_EQ(parse_status(status, job).outgoing_phase, expected_phase) << status << ", " << job;
+    EXPECT_EQ(parse_status(status, job).outgoing.phase, expected_phase) << status << ", " << job;
 }
 
 TEST(DomainStatusTest, OnlyThePreparePhaseCopiesStorage) {

@@ -23,7 +23,7 @@ constexpr Duration kIncomingMarkLifetime = 10s;
 
 absl::StatusOr<LibvirtLinks::IncomingMark> classify_incoming_domain(
     const fs::path& cluster_directory, const std::string& host, const LibvirtDomain& domain,
-    const LibvirtLinks& links, bool is_migration_expected) {
+    const LibvirtLinks& links, bool is_migration_expected, std::atomic<uint64_t>& source_job_id) {
   if (!links.get_incoming_mark_time()) return kAbsent;
   std::atomic<bool> has_source = false;
   std::atomic<bool> has_used_volume = false;
@@ -58,6 +58,13 @@ absl::StatusOr<LibvirtLinks::IncomingMark> classify_incoming_domain(
           "migrate again",
           domain.name, attachments.owner().host()));
     }
+    if (attachments.owner().domain().is_status_unsaved()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "libvirt on host {} cannot save the status file of domain {}; make /run/libvirt/qemu "
+          "writable there, with at least 1 MiB free, and migrate again",
+          attachments.owner().host(), domain.name));
+    }
+    if (const uint64_t job_id = attachments.owner().domain().job_id()) source_job_id = job_id;
     REMORA_RETURN_IF_ERROR(check_sender_is_owner(domain, volume, attachments));
     return links.set_source_attachment_id(volume, attachments.owner().attachment_id());
   };

@@ -65,17 +65,23 @@ absl::Status retry_transient_errors(Deadline deadline,
   }
 }
 
+proto::VirtualMachine make_vm(const LibvirtDomain& domain) {
+  proto::VirtualMachine vm;
+  vm.set_uuid(domain.uuid);
+  vm.set_name(domain.name);
+  vm.set_is_incoming(false);
+  return vm;
+}
+
 template <class Request>
 absl::StatusOr<proto::AttachmentInfo> request_attachment(
     PlacementClient& client, const rpc::Method<Request, proto::AttachmentInfo>& method,
-    const std::string& volume, const std::string& host, const LibvirtDomain& domain,
+    const std::string& volume, const std::string& host, const proto::VirtualMachine& vm,
     Deadline deadline) {
   Request request;
   request.set_name(volume);
   request.set_host(host);
-  request.mutable_vm()->set_uuid(domain.uuid);
-  request.mutable_vm()->set_name(domain.name);
-  request.mutable_vm()->set_is_incoming(std::is_same_v<Request, proto::MigrateVolumeRequest>);
+  *request.mutable_vm() = vm;
   absl::StatusOr<proto::AttachmentInfo> attachment;
   REMORA_RETURN_IF_ERROR(retry_transient_errors(deadline, [&] {
     attachment = client.call_idempotent(method, request);
@@ -88,11 +94,12 @@ absl::StatusOr<proto::AttachmentInfo> request_attachment(
 // `unreleased_volumes`.
 template <class Request>
 absl::Status link_volumes(const fs::path& cluster_directory, const std::string& host,
-                          const LibvirtDomain& domain, const LibvirtLinks& links,
+                          const LibvirtDomain& domain, const proto::VirtualMachine& vm,
+                          const LibvirtLinks& links,
                           const rpc::Method<Request, proto::AttachmentInfo>& method,
                           const std::set<std::string>& unreleased_volumes, Deadline deadline) {
   const auto link_volume = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
-    const auto attachment = request_attachment(client, method, volume, host, domain, deadline);
+    const auto attachment = request_attachment(client, method, volume, host, vm, deadline);
     // After any other error, the request may have been applied.
     const absl::Status& status = attachment.status();
     if ((absl::IsFailedPrecondition(status) || absl::IsNotFound(status)) &&
@@ -160,9 +167,10 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
       retry_transient_errors(start_time + (has_incoming_mark ? 0s : start_timeout),
                              [&] { return earlier_exit.resolve_migrations(domain.volumes); }));
   LibvirtLinks::IncomingMark mark = kAbsent;
+  std::atomic<uint64_t> source_job_id = 0;
   const auto classify_domain = [&]() -> absl::Status {
-    REMORA_ASSIGN_OR_RETURN(
-        mark, classify_incoming_domain(cluster_directory, host, domain, links, has_incoming_mark));
+    REMORA_ASSIGN_OR_RETURN(mark, classify_incoming_domain(cluster_directory, host, domain, links,
+                                                           has_incoming_mark, source_job_id));
     return absl::OkStatus();
   };
   REMORA_RETURN_IF_ERROR(
@@ -174,13 +182,16 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
     REMORA_RETURN_IF_ERROR(earlier_exit.check_host_is_not_destination(volume));
   }
   if (mark == kWithSource) {
-    REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, links,
+    proto::VirtualMachine vm = make_vm(domain);
+    vm.set_is_incoming(true);
+    vm.set_source_job_id(source_job_id);
+    REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, vm, links,
                                         rpc::kPrepareMigration, unreleased_volumes, start_time));
     return links.write_incoming_lists(domain.volumes);
   }
   const Deadline deadline = start_time + start_timeout;
-  REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, links, rpc::kAttachVolume,
-                                      unreleased_volumes, deadline));
+  REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, make_vm(domain), links,
+                                      rpc::kAttachVolume, unreleased_volumes, deadline));
   const auto finish_attach = [&](PlacementClient& client, const std::string& volume) {
     REMORA_RETURN_IF_ERROR(check_last_writer(client, volume, accepted_writers));
     return cancel_earlier_preparation(client, volume);
@@ -206,7 +217,7 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
     }
     REMORA_ASSIGN_OR_RETURN(
         const auto attachment,
-        request_attachment(client, rpc::kAttachVolume, volume, host, domain, Deadline()));
+        request_attachment(client, rpc::kAttachVolume, volume, host, make_vm(domain), Deadline()));
     absl::Status status = links.reserve_linked_sockets(volume, attachment);
     // The volume was detached between the two requests, so the second has attached it again.
     if (absl::IsAborted(status)) {

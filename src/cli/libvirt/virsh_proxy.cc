@@ -35,7 +35,7 @@ void send_reply(const FileDescriptor& socket, const absl::StatusOr<std::string>&
   send_message(socket, output.ok() ? "+" + *output : "-");
 }
 
-// `request` is DOMAIN_NAME for its two phases, or DOMAIN_NAME/VOLUME/KILL_REASON for the log.
+// `request` is DOMAIN_NAME for its DomainStatus, or DOMAIN_NAME/VOLUME/KILL_REASON for the log.
 absl::StatusOr<std::string> serve_file_request(const std::string& request,
                                                const std::string& pid_directory) {
   if (request.find('\0') != request.npos) return absl::InvalidArgumentError("request has a NUL");
@@ -48,8 +48,7 @@ absl::StatusOr<std::string> serve_file_request(const std::string& request,
   REMORA_ASSIGN_OR_RETURN(const std::string status_xml,
                           read_file(get_status_path(pid_directory, names[0])));
   REMORA_ASSIGN_OR_RETURN(const DomainStatus status, parse_domain_status(status_xml));
-  return std::string{static_cast<char>(status.incoming_phase),
-                     static_cast<char>(status.outgoing_phase)};
+  return std::string(reinterpret_cast<const char*>(&status), sizeof status);
 }
 
 // `request` is UUID/EXPECTED_PID. Returns is_incoming as one digit, followed by the pid.
@@ -118,8 +117,9 @@ absl::StatusOr<DomainStatus> VirshProxy::get_domain_status(const std::string& do
   const auto reply = send_request("/" + domain_name);
   if (!reply.ok())
     return absl::UnavailableError("cannot read libvirt's status file of domain " + domain_name);
-  return DomainStatus{static_cast<IncomingPhase>(reply->at(0)),
-                      static_cast<OutgoingPhase>(reply->at(1))};
+  DomainStatus status{};
+  reply->copy(reinterpret_cast<char*>(&status), sizeof status);
+  return status;
 }
 
 absl::Status VirshProxy::log_kill_reason(const std::string& domain_name, const std::string& volume,

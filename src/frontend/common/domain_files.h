@@ -5,7 +5,7 @@
 
 namespace remora {
 
-// The domain's monitor answers each connection to this socket with one OutgoingPhase.
+// The domain's monitor answers each connection to this socket with one OutgoingStatus.
 inline std::filesystem::path get_monitor_socket_path(std::filesystem::path export_socket) {
   return export_socket.replace_extension(".mon");
 }

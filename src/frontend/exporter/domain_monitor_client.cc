@@ -2,13 +2,27 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "base/types.h"
 #include "frontend/common/domain_files.h"
 #include "network/sockets.h"
 #include "os/files.h"
 
 namespace remora {
+namespace {
+
+// A file system without a limit reports a total of zero.
+bool is_file_replaceable(const FileDescriptor& file) {
+  constexpr uint64_t kMinFreeBytes = kMiB;  // A status file has some tens of KiB.
+  struct statvfs usage{};
+  return fstatvfs(file.get(), &usage) == 0 && (usage.f_flag & ST_RDONLY) == 0 &&
+         (usage.f_blocks == 0 || usage.f_bfree * usage.f_frsize >= kMinFreeBytes) &&
+         (usage.f_files == 0 || usage.f_ffree > 0);
+}
+
+}  // namespace
 
 using enum OutgoingPhase;
 
@@ -17,7 +31,9 @@ OutgoingPhase DomainMonitorClient::poll_phase() {
     const OutgoingPhase phase = receive_answer();
     if (!answer_) return phase;
   }
-  return answer_ && is_status_file_current() ? *answer_ : start_query();
+  if (!answer_ || !is_status_file_current()) return start_query();
+  if (!is_file_replaceable(status_file_)) answer_ = kUnsaved;  // Until the file is replaced.
+  return *answer_;
 }
 
 bool DomainMonitorClient::is_status_file_current() const {
@@ -41,12 +57,13 @@ OutgoingPhase DomainMonitorClient::start_query() {
 }
 
 OutgoingPhase DomainMonitorClient::receive_answer() {
-  OutgoingPhase phase = kMonitorFailed;
-  if (read(connection_.get(), &phase, sizeof phase) < 0 && errno == EAGAIN) return kQueryPending;
+  OutgoingStatus status{.phase = kMonitorFailed, .job_id = 0};
+  if (read(connection_.get(), &status, sizeof status) < 0 && errno == EAGAIN) return kQueryPending;
   connection_ = {};
   for (const OutgoingPhase valid : {kNeverPaused, kMigrating, kSwitchingOver, kMayHaveResumed}) {
-    if (phase == valid) answer_ = phase;
+    if (status.phase == valid) answer_ = valid;
   }
+  job_id_ = status.job_id;
   return answer_.value_or(kMonitorFailed);
 }
 

@@ -24,7 +24,8 @@ class DomainMonitorClientTest : public testing::Test {
   void save_status() const { ASSERT_EQ(replace_file(status_path, "", 0600), absl::OkStatus()); }
   void answer_query(OutgoingPhase phase) const {
     const FileDescriptor connection(accept(listener.get(), nullptr, nullptr));
-    ASSERT_EQ(write(connection.get(), &phase, sizeof phase), 1);
+    const OutgoingStatus status{phase, 0};
+    ASSERT_EQ(write(connection.get(), &status, sizeof status), ssize_t{sizeof status});
   }
 
   TemporaryDirectory directory;

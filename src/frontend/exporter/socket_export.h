@@ -60,6 +60,7 @@ class SocketExport final : public Export,
     incoming_volume_.set_attachment(attachment);
   }
   bool admit_writes() override { return incoming_volume_.admit_writes(); }
+  uint64_t get_outgoing_job_id() const override { return monitor_client_->get_job_id(); }
   OutgoingPhase poll_outgoing_phase() override { return monitor_client_->poll_phase(); }
   void set_name(const std::string& volume_name) override { context_.name = volume_name; }
   void set_serial(const std::string& serial) override { context_.serial = serial; }

@@ -98,6 +98,7 @@ proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
   if (record.attachment().has_vm()) {
     *status.mutable_vm() = record.attachment().vm();
     status.mutable_vm()->clear_is_incoming();
+    status.mutable_vm()->clear_source_job_id();
   }
   status.set_is_importing(record.is_importing());
   if (has_guest(record)) {

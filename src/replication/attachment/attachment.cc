@@ -281,7 +281,14 @@ void Attachment::execute_effect(ProbeSuccessor) {
 
 void Attachment::execute_effect(EndWriteEpoch effect) { queue_.end_epoch(effect.end); }
 
-void Attachment::execute_effect(CloseQueue) { queue_.close_queue(); }
+void Attachment::execute_effect(const CloseQueue& effect) {
+  if (!effect.destination || !resume_query_) return queue_.close_queue();
+  queue_.close_queue([this, destination = *effect.destination] {
+    resume_query_(destination, state_lifetime_.guard([this](bool has_resumed) {
+      has_resumed ? dispatch_event(DomainResumed{}) : queue_.close_queue();
+    }));
+  });
+}
 
 void Attachment::execute_effect(const NotifyPreparationWaiters& effect) {
   notify_waiters(preparation_waiters_, effect.status);

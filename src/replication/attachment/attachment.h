@@ -48,6 +48,11 @@ class Attachment final : public BlockDevice, private Owner::Listener {
     queue_.rewrite_block(block, std::move(done));
   }
   void set_write_gate(Callback<bool()> gate) { queue_.set_write_gate(std::move(gate)); }
+  // A former owner asks `query` whether libvirt has resumed its guest after the migration to
+  // `destination`. If so, requests wait for the volume's return instead of failing.
+  using ResumeQuery =
+      Callback<void(const proto::VirtualMachine& destination, Callback<void(bool)> done)>;
+  void set_resume_query(ResumeQuery query) { resume_query_ = std::move(query); }
   void fail_waiting_writes() { queue_.fail_waiting_writes(); }
   // Consults the gate again.
   void retry_waiting_writes();
@@ -145,7 +150,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void execute_effect(attachment_effect::CancelSuccessorRecording effect);
   void execute_effect(attachment_effect::ProbeSuccessor effect);
   void execute_effect(attachment_effect::EndWriteEpoch effect);
-  void execute_effect(attachment_effect::CloseQueue effect);
+  void execute_effect(const attachment_effect::CloseQueue& effect);
   void execute_effect(const attachment_effect::NotifyPreparationWaiters& effect);
   void execute_effect(const attachment_effect::NotifyServingWaiters& effect);
 
@@ -154,6 +159,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   uint64_t size_bytes_;
   Callback<void()> request_record_;
   HandoverListener on_handover_;
+  ResumeQuery resume_query_;
   Callback<void()> on_restart_state_change_ = [] {};
 
   // Connected in advance, which keeps the TLS handshakes out of the pause.

@@ -49,6 +49,8 @@ struct RecordRead {
 };
 struct VolumeDeleted {};
 struct GuestWrote {};
+// libvirt has resumed the guest of this former owner, and a request waits.
+struct DomainResumed {};
 // A client has disconnected, and no write waits.
 struct ClientDisconnected {};
 struct RestorationEnded {};
@@ -72,11 +74,11 @@ struct EpochFailed {
   absl::Status status;
 };
 
-using Event =
-    std::variant<TakeoverCommand, PreparationCommand, HandoverCommand, DirectHandoverCommand,
-                 RecordRead, VolumeDeleted, GuestEvent, GuestWrote, ClientDisconnected,
-                 RestorationEnded, PreparationAnswered, ReleaseAnswered, SourceReleased,
-                 SuccessorProbed, ServingStarted, EpochReleased, EpochFailed, AttachmentTimeout>;
+using Event = std::variant<TakeoverCommand, PreparationCommand, HandoverCommand,
+                           DirectHandoverCommand, RecordRead, VolumeDeleted, GuestEvent, GuestWrote,
+                           DomainResumed, ClientDisconnected, RestorationEnded, PreparationAnswered,
+                           ReleaseAnswered, SourceReleased, SuccessorProbed, ServingStarted,
+                           EpochReleased, EpochFailed, AttachmentTimeout>;
 
 }  // namespace attachment_event
 
@@ -127,7 +129,10 @@ struct ProbeSuccessor {};
 struct EndWriteEpoch {
   Sequence end;
 };
-struct CloseQueue {};
+struct CloseQueue {
+  // Set if a libvirt migration has taken the volume, which the destination's hook may return.
+  std::optional<proto::VirtualMachine> destination;
+};
 struct NotifyPreparationWaiters {
   absl::Status status;
 };

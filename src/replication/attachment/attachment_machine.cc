@@ -23,6 +23,14 @@ constexpr Duration kSuccessorRecordTimeout = 2s;
 // A source whose clock is faster by more than this may refuse a release, which causes a takeover.
 constexpr int kClockDriftPerMille = 1;
 
+// Returns the attachment that has taken the volume from `source_id` in a migration, or an empty
+// one.
+proto::Attachment find_successor(const proto::VolumeRecord& record, uint64_t source_id) {
+  if (record.successor().source().id() == source_id) return record.successor().attachment();
+  if (record.predecessor().attachment().id() == source_id) return record.attachment();
+  return {};
+}
+
 }  // namespace
 
 AttachmentMachine::AttachmentMachine(proto::Attachment identity, const proto::VolumeRecord& record,
@@ -116,7 +124,11 @@ void AttachmentMachine::apply_event(AttachmentTimeout timeout) {
   }
 }
 
-void AttachmentMachine::end_attachment(const absl::Status& reason) {
+void AttachmentMachine::end_attachment(const absl::Status& reason,
+                                       const proto::Attachment& successor) {
+  CloseQueue close_queue;
+  if (successor.vm().is_incoming() && !guest_.is_return_requested())
+    close_queue.destination = successor.vm();
   enter_state(Ended{});
   last_failure_ = reason;
   guest_.cancel_handover();
@@ -125,7 +137,7 @@ void AttachmentMachine::end_attachment(const absl::Status& reason) {
   incoming_.command_deadline = Instant::min();
   incoming_.command_token.reset();
   outgoing_.unrecorded_host.clear();
-  add_effect(CloseQueue{});
+  add_effect(std::move(close_queue));
   add_effect(NotifyPreparationWaiters{reason});
   add_effect(NotifyServingWaiters{reason});
 }
@@ -165,6 +177,12 @@ void AttachmentMachine::apply_event(GuestWrote) {
   if (is_ended()) return;
   guest_.request_handover();
   start_handover();
+}
+
+void AttachmentMachine::apply_event(DomainResumed) {
+  guest_.request_return();
+  enter_state(Resolving{});
+  add_effect(RequestRecord{});
 }
 
 void AttachmentMachine::apply_event(ClientDisconnected) {
@@ -243,7 +261,8 @@ void AttachmentMachine::react_to_record(RecordReaction reaction,
               ? last_failure_
               : absl::FailedPreconditionError(fmt::format(
                     "the attachment of volume {} to host {} was ended by another command",
-                    volume_name_, identity_.host())));
+                    volume_name_, identity_.host())),
+          find_successor(volume.record, identity_.id()));
   }
 }
 
@@ -300,8 +319,9 @@ void AttachmentMachine::apply_event(const EpochReleased& event) {
   if (guest_.is_return_requested() || !outgoing_.unrecorded_host.empty()) {
     enter_state(Resolving{});
   } else {
-    end_attachment(absl::FailedPreconditionError(
-        fmt::format("host {} has released volume {}", identity_.host(), volume_name_)));
+    end_attachment(absl::FailedPreconditionError(fmt::format("host {} has released volume {}",
+                                                             identity_.host(), volume_name_)),
+                   event.successor.is_abort() ? proto::Attachment() : event.successor.attachment());
   }
   add_effect(RequestRecord{});
 }

@@ -103,6 +103,7 @@ class AttachmentMachine {
   void apply_event(attachment_event::VolumeDeleted event);
   void apply_event(GuestEvent event);
   void apply_event(attachment_event::GuestWrote event);
+  void apply_event(attachment_event::DomainResumed event);
   void apply_event(attachment_event::ClientDisconnected event);
   void apply_event(attachment_event::RestorationEnded event);
   void apply_event(const attachment_event::PreparationAnswered& event);
@@ -128,7 +129,8 @@ class AttachmentMachine {
   void add_effect(attachment_effect::Effect effect) { effects_.push_back(std::move(effect)); }
   void enter_state(State state);
   void start_timer(AttachmentTimeout timeout, Duration delay);
-  void end_attachment(const absl::Status& reason);
+  // `successor` has received the volume from this attachment.
+  void end_attachment(const absl::Status& reason, const proto::Attachment& successor = {});
   void react_to_record(RecordReaction reaction, const metadata::VersionedVolume& volume);
   void claim_epoch(const metadata::VersionedVolume& volume);
   void check_resumed_guest();

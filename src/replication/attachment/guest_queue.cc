@@ -38,10 +38,9 @@ BlockDevice::Completion GuestQueue::track_initial_write(uint64_t offset_bytes, u
 
 void GuestQueue::set_owner(Owner* owner) {
   // Requests that were made to the closed queue must not run in the next epoch.
-  if (failure_timer_.is_running()) {
-    fail_requests();
-    failure_timer_.cancel();
-  }
+  if (failure_timer_.is_running() && !on_request_) fail_requests();
+  failure_timer_.cancel();
+  on_request_ = {};
   is_closed_ = false;
   owner_ = owner;
   has_started_ |= owner != nullptr;
@@ -55,15 +54,21 @@ void GuestQueue::forward_reads(BlockReader& reader) {
   reads_.set_reader(&reader);
 }
 
-void GuestQueue::close_queue() {
+void GuestQueue::close_queue(Callback<void()> on_request) {
   set_owner(nullptr);
+  on_request_ = std::move(on_request);
   is_closed_ = true;
   schedule_failures();
 }
 
 void GuestQueue::schedule_failures() {
   if (!is_closed_ || failure_timer_.is_running()) return;
-  failure_timer_.start(Duration::zero(), [this] { fail_requests(); });
+  failure_timer_.start(Duration::zero(), [this] {
+    if (!on_request_) return fail_requests();
+    if (!reads_.has_requests() && !writes_.has_requests()) return;
+    is_closed_ = false;
+    std::exchange(on_request_, {})();
+  });
 }
 
 void GuestQueue::fail_requests() {

@@ -24,7 +24,8 @@ class GuestQueue {
   // Each of these three replaces the effect of the others. `owner` is null or has begun to serve.
   void set_owner(Owner* owner);
   void forward_reads(BlockReader& reader);
-  void close_queue();
+  // With `on_request`, requests wait for the next of these calls, and the first one runs it.
+  void close_queue(Callback<void()> on_request = {});
 
   void handle_write_progress(Sequence commit_point) { writes_.handle_progress(commit_point); }
   // See WritePath.
@@ -47,6 +48,7 @@ class GuestQueue {
 
   Owner* owner_ = nullptr;
   bool is_closed_ = false;
+  Callback<void()> on_request_;
   bool has_started_ = false;
   ReadPath reads_;
   WritePath writes_;

@@ -39,6 +39,7 @@ class WritePath {
   }
   // Completes the writes up to `commit_point`, and appends those that wait.
   void handle_progress(Sequence commit_point);
+  bool has_requests() const { return requests_.get_count() != 0; }
   // Fails every request with kNotOwner. There must be no owner.
   void fail_requests();
 
