@@ -401,7 +401,8 @@ def test_storage_migration_waits_for_the_takeover_that_moves_a_new_volume(deploy
         deployment.add_host(host)
     volume = Volume(deployment.administrator, "data", 4 * MIB)
     drained_host = min(set(volume.get_status()["replica_hosts"]) - {"host0"})
-    paused_hosts = [drained_host, *volume.get_hosts_without_copy()]
+    paused_hosts = [member["host"] for member in volume.get_status()["members"]
+                    if member["role"] == "spare" or member["host"] == drained_host]
     for host in paused_hosts:
         deployment.pause(host)
     deployment.administrator.run(f"host drain {drained_host}")

@@ -86,14 +86,16 @@ absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest&
     return absl::FailedPreconditionError("the migration is no longer prepared");
   }
   if (request.is_renewal()) return check_recorded_abort(record);
-  REMORA_RETURN_IF_ERROR(check_abort(request.successor(), record));
-  // Only the hook knows whether the domain has written to its other volumes.
+  // Only the hook knows whether the domain has written to its other volumes, or ever can.
   if (request.is_without_command() && record.attachment().has_vm()) {
+    proto::Successor hook_abort = request.successor();
+    hook_abort.clear_is_automatic();
+    REMORA_RETURN_IF_ERROR(check_abort(hook_abort, record));
     return absl::UnavailableError(fmt::format(
         "volume {} waits for the libvirt hook of host {}, or for `volume abort-migration`",
         record.name(), host_.host_name));
   }
-  return absl::OkStatus();
+  return check_abort(request.successor(), record);
 }
 
 void EpochCloser::submit_successor_change(const CommandContext& command,
