@@ -54,9 +54,38 @@ spare receives a write only if two members are late or dead.
 
 - One more heartbeat in four, and one more swap for each added or included member.
 - Three silent members of five, or two of four, now need `host remove`; new spares used to end that wait. That includes the loss of two of three domains.
-- After a fourth member's removal, the quorum falls to two only once the other three have stored that. A host that is lost in between needs
-  `host remove` (3 of 12,000 seeds). Lowering it in advance would leave every volume of four members unproven after two losses.
 - With fewer than five domains, a write that a copy has missed may span two domains instead of three.
+
+## L19 with three or four hosts
+
+The first version let etcd alone confirm a reading owner in such clusters, so that reads survived two failures. But an owner that hears from
+one host of three cannot tell two dead hosts from two that have taken over before a rollback of etcd. So it either waits or can be wrong. It now waits:
+every seal, opening and lease needs a quorum, in a cluster of any size. That deleted the special cases, which the model never had.
+
+| Special case | Decision |
+|---|---|
+| Two of four witnesses suffice once a third is lost, in a cluster of four hosts | Deleted. The number of hosts comes from etcd, and a rollback can hide a fifth. |
+| Two lost stores of three are waived | With a fourth host they were a quorum that could commit, so they now need the operator. |
+| The same in a cluster of three hosts | Kept. Such a takeover has committed nothing, unless the rollback also hides a host. No record of it is left on any known host, so an operator's confirmation would add no evidence. |
+
+The cost: with two of three or four hosts down, reads and takeovers wait for one of them, or for `host remove`. Three process tests and three
+scenarios had used a takeover without a quorum as their set-up. They now require that it waits, or supply the quorum.
+
+A command can still act on a rolled-back record, such as a detach that finds nothing to do. That serves no data, and the next freeze exposes it.
+
+## G89: from four witnesses to three
+
+Two of four witnesses prove a record, because a change needs three. So the quorum could fall to two only once the three remaining hosts had
+stored the removal, and the loss of one of them in between stopped the volume. With four hosts, every relocation passes through that state.
+
+| Option | Result |
+|---|---|
+| Always require three of four for a proof | Every volume of four members is unproven after two losses. |
+| Let the removed member vote until the others have stored its removal | Its tombstone deletes the replica that holds the vote. |
+| Demote the member in place | Avoids the state in a relocation, but not in a drain. |
+| Mark the record as shrinking, wait until three have stored that, then remove and lower in one swap | Chosen. Only a marked record needs three for its proof. It costs one swap and one round of heartbeats. |
+
+The model has 16.9 million states with it. A detach also waits up to 1 s for a third member, instead of failing while a new spare is being announced.
 
 ## G69
 

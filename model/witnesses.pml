@@ -22,6 +22,7 @@
 #define UNREMOVED_MEMBER_IS_ANNOUNCED 10 /* After a removal whose swap had no answer. */
 #define QUORUM_FALLS_ONCE_STORED 11
 #define THREE_WITNESSES_GAIN_ONE 12      /* In each swap. */
+#define SHRINKING_RECORD_NEEDS_THREE 13  /* Seen hosts of four, for its proof. */
 
 #ifndef DISABLED_RULE
 #define DISABLED_RULE 0
@@ -40,7 +41,8 @@ typedef VolumeRecord {
   byte excluded;
   byte unannounced;
   byte witnesses;
-  byte quorum
+  byte quorum;
+  bool is_shrinking
 }
 
 hidden byte bit_counts[128];
@@ -74,7 +76,8 @@ inline copy_record(target, source) {
   target.excluded = source.excluded;
   target.unannounced = source.unannounced;
   target.witnesses = source.witnesses;
-  target.quorum = source.quorum
+  target.quorum = source.quorum;
+  target.is_shrinking = source.is_shrinking
 }
 
 /* An excluded witness is surplus while five others remain. */
@@ -101,7 +104,8 @@ inline dismiss_surplus() { remove_surplus(record, record.witnesses) }
 /* `chosen` has stored a change that `saved` lacks. */
 inline check_saved_record(is_refused) {
   assert(COUNT(POSSIBLE_WITNESSES(saved) & (chosen | lost)) >=
-         (COUNT(saved.witnesses) <= 3 -> 2 : 3));
+         (COUNT(saved.witnesses) <= 3 ||
+          (saved.is_shrinking && RULE(SHRINKING_RECORD_NEEDS_THREE)) -> 2 : 3));
   find_voters(saved);
   chosen = ~lost & ~(is_refused * chosen) & 127;
   assert(!IS_SEAL(saved, chosen))
@@ -133,6 +137,14 @@ inline change_member() {
      record.members = record.members & ~BIT(host);
      record.excluded = record.excluded & ~BIT(host);
      record.unannounced = record.unannounced & ~BIT(host);
+     if
+     :: record.is_shrinking && COUNT(record.witnesses & ~BIT(host)) == 3 &&
+        (phase != SAVED || (saved.is_shrinking && saved.witnesses == record.witnesses)) ->
+        /* Otherwise three hosts have stored a record that is newer than `saved`. */
+        record.quorum = 2
+     :: else
+     fi;
+     record.is_shrinking = false;
      record.witnesses = record.witnesses & ~BIT(host)
   :: host = LAST_HOST + 1
   fi;
@@ -184,6 +196,8 @@ init {
              select (host : 0 .. LAST_HOST);
              change_member()
           :: announced != 0 -> record_announcements()
+          :: COUNT(record.witnesses) == 4 || record.is_shrinking ->
+             record.is_shrinking = !record.is_shrinking
           :: COUNT(record.witnesses) == 3 && (record.witnesses & sealed) == 0 &&
              (phase != SAVED || !RULE(QUORUM_FALLS_ONCE_STORED) || saved.witnesses == record.witnesses) ->
              /* Otherwise three hosts have stored a record that is newer than `saved`. */

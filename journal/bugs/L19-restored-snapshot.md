@@ -43,4 +43,4 @@ operator skips the grant there.
 **Rejected.** Comparing the cluster id: a restore with the configured token keeps it. Waiting for all hosts but two after
 each change of etcd's term: the loss of a rack with etcd's leader would stop all repair, and history 2 would still pass.
 
-**Since 0.5.0.** With five hosts or more, [witnesses](../witnesses.md) close the remaining case. The argument above holds only for fewer than five members.
+**Since 0.5.0.** [Witnesses](../witnesses.md) close the remaining case. With fewer than five members, that costs the reads after two failures.

@@ -54,6 +54,10 @@ class Host {
   // Both daemons are stopped.
   void swap_addresses(Host& other) { std::swap(address_, other.address_); }
   bool is_storage_damaged() const;
+  bool has_restarted() const { return has_restarted_; }
+  bool may_lack_restart_evidence() const {
+    return may_lack_restart_evidence_ || is_storage_damaged();
+  }
 
  private:
   void handle_start_failure(const absl::Status& status);
@@ -75,6 +79,8 @@ class Host {
   bool is_lost_ = false;
   bool is_absent_ = false;
   bool is_ready_ = false;
+  bool has_restarted_ = false;
+  bool may_lack_restart_evidence_ = false;
   absl::Status last_start_status_;
   Node::StartKind next_start_kind_ = Node::StartKind::kBoot;
   std::unique_ptr<Node> node_;

@@ -31,8 +31,7 @@ class MetadataLossTest : public IdleClusterFixture {
     ASSERT_TRUE(cluster->run_until([&] { return volume->record.opened_epoch() > epoch; }, 5s));
     for (Host* host : {owner, second_peer, spare}) host->get_process().crash();
     ASSERT_TRUE(simulation->run_for(5s));
-    ASSERT_EQ(simulation->get_operator().get_pending_count(), 0);
-    ASSERT_EQ(simulation->get_operator().get_last_status(), absl::OkStatus());
+    ASSERT_EQ(simulation->get_operator().get_pending_count(), 1) << "served without a quorum";
     first_peer->get_process().crash();
     restore_backup({});
     restart_cluster();

@@ -234,15 +234,14 @@ void Operator::detach_volume(MonitoredVolume& volume, bool is_forced) {
   const AttachmentId id(volume.record.attachment().id());
   const bool is_open = volume.has_guest() && volume.ownership.can_read(id);
   const bool was_rollback_known = is_rollback_known_to_leader(cluster_);
-  call_leader(
-      rpc::kDetachVolume, request,
-      [=, this, &volume](const proto::DetachVolumeResponse& /*response*/) {
-        if (!was_rollback_known && cluster_.monitor.has_rollback_hidden(volume, id)) {
-          ++cluster_.environment.counters["command: detach missed a guest (known issue L19)"];
-          return;
-        }
-        if (is_open) volume.ownership.confirm_detach(id);
-      });
+  call_leader(rpc::kDetachVolume, request,
+              [=, this, &volume](const proto::DetachVolumeResponse& /*response*/) {
+                if (!was_rollback_known && cluster_.monitor.has_rollback_hidden(volume, id)) {
+                  ++cluster_.environment.counters["command: detach acted on a rolled-back record"];
+                  return;
+                }
+                if (is_open) volume.ownership.confirm_detach(id);
+              });
 }
 
 void Operator::fence_host(MonitoredVolume& volume, const std::string& host) {

@@ -268,10 +268,9 @@ TEST_P(SafetyRuleTest, CommitPointDoesNotApplyTheTailOfAnEarlierEpoch) {
 }
 
 TEST_P(SafetyRuleTest, MemberThatAnswersTheSealLateGetsTheRecordBeforeAnyWrite) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
   Host& claimant = *first_peer;
-  owner->get_process().crash();
-  spare->get_process().pause();
+  second_peer->get_process().pause();
   ASSERT_TRUE(run_command(Command::kForcedAttach, claimant));
   for (int count = 0; count < 48; ++count) {  // Three frames.
     ASSERT_FALSE(run_request(claimant, RequestKind::kWrite, 1ms));
@@ -279,7 +278,7 @@ TEST_P(SafetyRuleTest, MemberThatAnswersTheSealLateGetsTheRecordBeforeAnyWrite) 
 
   // A heartbeat that followed these writes would arrive after the first one's acknowledgement.
   get_fabric().get_options() = {.latency = {5ms, 5ms}, .window_bytes = 2 * kBlockBytes};
-  spare->get_process().resume();
+  second_peer->get_process().resume();
   EXPECT_TRUE(wait_for_write(1s));
   get_fabric().get_options() = {};
   check_recovery_after_healing();

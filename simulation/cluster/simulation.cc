@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "replication/record/witnesses.h"
 #include "simulation/cluster/convergence.h"
 
 namespace remora::sim {
@@ -10,7 +9,6 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kConvergenceTimeout = 180s;
-constexpr Duration kHostReplacementDelay = 10s;
 constexpr int kMaxRepairRounds = 5;
 
 Parameters make_parameters(Random& random, Simulation::ParameterEditor edit_parameters) {
@@ -88,8 +86,8 @@ bool Simulation::check_recovery() {
 bool Simulation::converge_cluster() {
   return poll_until_resolved([this]() -> std::string {
     metadata_loss_.resolve_unseen_stores(operator_);
+    wait_resolver_.resolve_waits();
     if (metadata_loss_.is_pending()) return "the metadata is not recovered";
-    replace_lost_hosts_if_blocked();
     if (operator_.get_pending_count() == 0) send_recovery_commands();
     const std::string divergence = describe_divergence(cluster_);
     return divergence.empty() && operator_.get_pending_count() > 0 ? "a command is pending"
@@ -135,53 +133,10 @@ void Simulation::send_recovery_commands() {
   }
 }
 
-// A seal that cannot tell restarted members from rolled-back ones waits until the missing stores
-// are known to be lost, which takes their hosts' return. So does the forced deletion of a volume
-// that a recovery has revived.
-void Simulation::replace_lost_hosts_if_blocked() {
-  const auto is_damaged = [this](const proto::Member& member) {
-    return cluster_.get_host(member.host()).is_storage_damaged();
-  };
-  const auto has_two_damaged_members = [&](const proto::VolumeRecord& record) {
-    return std::ranges::count_if(record.members(), is_damaged) >= kCopyCount - 1;
-  };
-  const auto is_lost = [this](const proto::Member& member) {
-    return !member.is_excluded() && cluster_.get_host(member.host()).is_lost();
-  };
-  const auto is_takeover_blocked = [&](const MonitoredVolume* volume) {
-    return volume->record.opened_epoch() < volume->record.epoch() &&
-           (has_two_damaged_members(volume->record) ||
-            std::ranges::any_of(volume->record.members(), is_lost));
-  };
-  // One of three witnesses is no quorum, and in a larger cluster neither are two of four. Nor are
-  // two of three, until all three have stored the removal of the fourth.
-  const auto lacks_witnesses = [&](const MonitoredVolume* volume) {
-    const proto::VolumeRecord& record = volume->record;
-    return !has_all_witnesses(record) &&
-           std::ranges::any_of(record.members(), is_witness_candidate) &&
-           (has_two_damaged_members(record) ||
-            record.witness_quorum() > compute_witness_quorum(record));
-  };
-  const auto is_deletion_blocked = [&](const MonitoredVolume* volume) {
-    return has_two_damaged_members(cluster_.monitor.read_record(*volume));
-  };
-  const bool is_blocked =
-      std::ranges::any_of(cluster_.monitor.list_live_volumes(), is_takeover_blocked) ||
-      std::ranges::any_of(cluster_.monitor.list_live_volumes(), lacks_witnesses) ||
-      std::ranges::any_of(cluster_.monitor.list_revived_volumes(), is_deletion_blocked);
-  blocked_duration_ = is_blocked ? blocked_duration_ + kPollInterval : 0s;
-  if (blocked_duration_ < kHostReplacementDelay) return;
-  for (const auto& host : cluster_.hosts) {
-    if (!host->is_lost()) continue;
-    ++environment_.counters["host: replaced to unblock a takeover"];
-    host->replace_host();
-  }
-}
-
 bool Simulation::check_guest_reads() {
   std::set<const MonitoredVolume*> checked_volumes;
   return poll_until_resolved([&]() -> std::string {
-    replace_lost_hosts_if_blocked();
+    wait_resolver_.resolve_waits();
     if (operator_.get_pending_count() > 0) return "a command is pending";
     send_recovery_commands();
     std::string problem;

@@ -7,6 +7,7 @@
 #include "simulation/cluster/metadata_loss.h"
 #include "simulation/cluster/operator.h"
 #include "simulation/cluster/trace_logger.h"
+#include "simulation/cluster/wait_resolver.h"
 
 namespace remora::sim {
 
@@ -44,7 +45,6 @@ class Simulation {
  private:
   bool converge_cluster();
   void send_recovery_commands();
-  void replace_lost_hosts_if_blocked();
   bool check_guest_reads();
   bool check_copies();
   bool check_reports();
@@ -57,7 +57,7 @@ class Simulation {
   Operator operator_{cluster_};
   FaultInjector faults_{cluster_, operator_};
   MetadataLoss metadata_loss_{cluster_};
-  Duration blocked_duration_{};
+  WaitResolver wait_resolver_{cluster_, operator_};
 };
 
 // Runs all phases with the seed's own parameters.

@@ -91,6 +91,51 @@ TEST_P(WitnessScenarioTest, FencedOwnerServesNothingAfterEverySealedStoreIsRepla
   expect_no_service(*owner);
 }
 
+TEST_P(WitnessScenarioTest, FencedOwnerOfThreeHostsServesNothingAfterAnUnnoticedRollback) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  ASSERT_NO_FATAL_FAILURE(restart_owner());
+  ASSERT_TRUE(roll_back_forced_attach({first_peer, second_peer}));
+  expect_no_service(*owner);
+  expect_owner_after_recovery(*first_peer);
+}
+
+TEST_P(WitnessScenarioTest, FencedOwnerOfFourHostsServesNothingAfterAnUnnoticedRollback) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(roll_back_forced_attach({first_peer, second_peer, spare}));
+  expect_no_service(*owner);
+  expect_owner_after_recovery(*first_peer);
+}
+
+TEST_P(WitnessScenarioTest, FencedOwnerOfThreeMembersServesNothingAfterTwoStoresAreReplaced) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(restart_owner());
+  simulation->get_operator().set_draining(spare->get_name(), true);
+  ASSERT_TRUE(simulation->run_for(2s));
+  ASSERT_EQ(volume->record.members_size(), 3);
+  ASSERT_TRUE(roll_back_forced_attach({first_peer, second_peer, spare}));
+  for (Host* host : {first_peer, second_peer}) restart_from_snapshot(*host, {});
+  get_fabric().heal_partitions();
+  expect_no_service(*owner);
+}
+
+// G89. Neither the removed witness nor the lost host stores the removal.
+TEST_P(WitnessScenarioTest, HostLostAtTheRemovalOfAFourthWitnessIsReplaced) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  simulation->get_operator().set_draining(spare->get_name(), true);
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.members_size() == 3; }, 5s));
+  destroy_host(*first_peer);
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 10s));
+}
+
+TEST_P(WitnessScenarioTest, TwoOfFourWitnessesProveNoRecordFromBeforeTheRemovalOfTheFourth) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  simulation->get_operator().set_draining(spare->get_name(), true);
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.members_size() == 3; }, 5s));
+  first_peer->get_process().crash();
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 10s));
+  check_recovery_after_healing();
+}
+
 TEST_P(WitnessScenarioTest, TakeoverWaitsForExcludedWitnesses) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   partition_hosts({owner}, {spare, second_spare});

@@ -68,6 +68,8 @@ def test_recovery_keeps_a_deletion_that_a_new_member_has_confirmed(cluster):
     cluster.kill("host1", "host2")
     cluster.run("dev wipe host1")
     cluster.restart("host1")
+    with pytest.raises(CommandError):  # It waives host2's vote, but no host can take its copy.
+        cluster.run("host remove host2 --keep-credentials --timeout 1")
     volume.wait_for_status(
         lambda status: any(member["host"] == "host1" and member["store_id"] != former_store_id
                            for member in status["members"]), "a member in the new store")

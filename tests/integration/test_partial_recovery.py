@@ -243,8 +243,12 @@ def test_fenced_owner_stays_fenced_if_the_hosts_of_the_takeover_are_lost(cluster
     guest.volume.run("detach")
     guest.connect(guest.volume.attach("host0"))
     cluster.kill(*other_hosts)
-    guest.volume.attach(lost_hosts[0], is_forced=True)
-    cluster.kill(*lost_hosts)
+    epoch = guest.volume.get_status()["epoch"]
+    with ThreadPoolExecutor() as executor:
+        attach = executor.submit(guest.volume.attach, lost_hosts[0], is_forced=True)
+        guest.volume.wait_for_status(lambda status: status["epoch"] > epoch, "the claim")
+        cluster.kill(*lost_hosts)
+        assert isinstance(attach.exception(), CommandError)  # Two of four are no quorum.
     cluster.run("dev wipe " + " ".join(lost_hosts))
     replace_etcd(cluster)
     recover_metadata(cluster, started_hosts=lost_hosts + other_hosts)
@@ -268,9 +272,13 @@ def test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachmen
     cluster.kill(*lost_hosts)
     assert recover_metadata(cluster, lost_hosts)["unproven_volumes"] == [
         {"name": "db", "may_lack_later_writes": False, "awaited_hosts": lost_hosts}]
-    assert guest.volume.attach("host0", is_forced=True) == guest.uri
+    with ThreadPoolExecutor() as executor:
+        attach = executor.submit(guest.volume.attach, "host0", is_forced=True)
+        wait_for_condition(cluster, f"host remove {lost_hosts[0]}")  # Two of four are no quorum.
+        cluster.restart(lost_hosts[0])
+        assert attach.result() == guest.uri
     guest.check_content()
-    cluster.restart(*lost_hosts)
+    cluster.restart(lost_hosts[1])
     guest.write()
     guest.check_content()
 

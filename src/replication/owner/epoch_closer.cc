@@ -15,6 +15,8 @@ constexpr Duration kHandoverPollInterval = 50us;
 // A detach waits this long for the members to converge, which spares a later internal attachment.
 constexpr Duration kDetachConvergenceTimeout = 300ms;
 constexpr Duration kDetachPollInterval = 5ms;
+// A detach waits this long for three members, because a new spare may be about to count.
+constexpr Duration kDetachQuorumTimeout = 1s;
 
 absl::Status make_released_error() {
   return absl::AbortedError("the owner has begun to release the volume");
@@ -265,7 +267,11 @@ void EpochCloser::detach(Instant deadline, StatusCallback done) {
   writer_.await_changes(
       [this, deadline, done = std::move(done)](const absl::Status& status) mutable {
         if (!status.ok()) return done(status);
-        waiting_detach_ = {heartbeats_.start_round(), deadline, std::move(done)};
+        waiting_detach_ = {heartbeats_.start_round(), deadline,
+                           loop_.get_time() + kDetachQuorumTimeout, std::move(done)};
+        detach_timer_.start(kDetachQuorumTimeout, [this] {
+          if (!check_release_can_commit().ok()) advance_waiting_detach();
+        });
         advance_waiting_detach();
       });
 }
@@ -273,11 +279,13 @@ void EpochCloser::detach(Instant deadline, StatusCallback done) {
 // An idle owner notices a dead member only at its next heartbeat.
 void EpochCloser::advance_waiting_detach() {
   if (!waiting_detach_) return;
-  absl::Status status = release_ ? make_released_error() : check_release_can_commit();
+  absl::Status status = release_ ? make_released_error() : absl::OkStatus();
+  if (loop_.get_time() >= waiting_detach_->quorum_deadline)
+    status.Update(check_release_can_commit());
   if (loop_.get_time() >= waiting_detach_->deadline) status.Update(make_expired_error());
   if (!status.ok()) return std::exchange(waiting_detach_, {})->done(status);
   if (!links_.has_quorum([this](const MemberLink& link) {
-        return link.session.report_round >= waiting_detach_->round;
+        return link.is_streaming() && link.session.report_round >= waiting_detach_->round;
       })) {
     return;
   }
@@ -325,6 +333,7 @@ void EpochCloser::finish_handover(Instant deadline) {
   if (is_release_direct_) *response.mutable_direct_successor() = released_successor_;
   response.set_record_revision(writer_.get_volume().revision);
   response.set_release_sequence(release_->sequence.value());
+  response.set_may_lower_quorum(listener_.may_lower_quorum());
   for (const auto& link : links_) {
     const ReplicaId id = link->address.replica_id;
     const bool is_recorded_as_excluded =

@@ -14,6 +14,7 @@ class EpochCloser {
     virtual ~Listener() = default;
     virtual bool has_started_guest() const = 0;
     virtual bool has_resumed_guest() const = 0;
+    virtual bool may_lower_quorum() const = 0;
     // All I/O must stop now: the release record is appended when this call returns.
     virtual void handle_release_start() = 0;
     // The owner has nothing left to do. `successor` is empty after a detach.
@@ -59,6 +60,7 @@ class EpochCloser {
   struct WaitingDetach {
     uint64_t round = 0;  // Of the heartbeats that must show a quorum.
     Instant deadline;
+    Instant quorum_deadline;
     StatusCallback done;
   };
 
@@ -103,6 +105,7 @@ class EpochCloser {
   Instant abort_deadline_ = Instant::max();  // Of the recorded successor, if that is an abort.
   Timer timer_;
   Timer abort_timer_;
+  Timer detach_timer_{loop_};
 };
 
 inline const proto::Successor& get_successor(const proto::ReleaseResponse& release) {

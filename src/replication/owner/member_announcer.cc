@@ -4,16 +4,11 @@
 
 namespace remora {
 
-bool MemberAnnouncer::is_record_stored() const {
-  return witnesses_.has_quorum(
-      [this](const MemberLink& link) { return link.session.stored_revision == record_revision_; });
-}
-
 bool MemberAnnouncer::announce_members() {
   const auto is_waiting = [](const MemberLink& link) {
     return link.is_counted() && !link.is_announced;
   };
-  if (links_.select(is_waiting) == 0 || !is_record_stored()) return false;
+  if (links_.select(is_waiting) == 0 || !witnesses_.is_record_stored()) return false;
   for (const auto& link : links_) link->is_announced |= is_waiting(*link);
   return true;
 }
@@ -26,7 +21,7 @@ void MemberAnnouncer::record_witnesses() {
            link.session.report;
   });
   const bool can_lower_quorum =
-      compute_witness_quorum(current) < current.witness_quorum() && is_record_stored();
+      compute_witness_quorum(current) < current.witness_quorum() && witnesses_.is_record_stored();
   const bool has_surplus = std::ranges::any_of(current.members(), [&](const proto::Member& member) {
     return is_surplus_witness(current, member);
   });

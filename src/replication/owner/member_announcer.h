@@ -11,10 +11,8 @@ namespace remora {
 //   announced   -> witness     Another swap records that, once the member has answered.
 class MemberAnnouncer {
  public:
-  // `record_revision` is that of the record which the heartbeats carry.
-  MemberAnnouncer(RecordWriter& writer, const Revision& record_revision, MemberLinks& links,
-                  const WitnessQuorum& witnesses)
-      : writer_(writer), record_revision_(record_revision), links_(links), witnesses_(witnesses) {}
+  MemberAnnouncer(RecordWriter& writer, MemberLinks& links, const WitnessQuorum& witnesses)
+      : writer_(writer), links_(links), witnesses_(witnesses) {}
 
   // Call after every report. Returns whether a member has begun to count.
   bool announce_members();
@@ -23,10 +21,7 @@ class MemberAnnouncer {
   void record_witnesses();
 
  private:
-  bool is_record_stored() const;
-
   RecordWriter& writer_;
-  const Revision& record_revision_;
   MemberLinks& links_;
   const WitnessQuorum& witnesses_;
 };

@@ -74,23 +74,51 @@ void Membership::cancel_probe(const absl::Status& status) {
 }
 
 void Membership::start_removal(const proto::ChangeMembersRequest& request, StatusCallback done) {
-  const ReplicaId id(request.removed_replica_id());
-  MemberLink* removed = links_.find_link(id);
+  removal_ = Removal{
+      .id = ReplicaId(request.removed_replica_id()), .request = request, .done = std::move(done)};
+  removal_timer_.start(kRemovalTimeout, [this] { finish_removal(make_incomplete_error()); });
+  if (!does_removal_lower_quorum()) return suspend_removed_member();
+  submit_shrinking_flag(true);
+}
+
+bool Membership::does_removal_lower_quorum() const {
+  proto::VolumeRecord next = writer_.get_volume().record;
+  remove_member(next, removal_->id);
+  return compute_witness_quorum(next) < next.witness_quorum();
+}
+
+void Membership::submit_shrinking_flag(bool is_shrinking) {
+  writer_.submit_change(
+      [is_shrinking](proto::VolumeRecord& record) {
+        record.set_is_shrinking(is_shrinking);
+        return absl::OkStatus();
+      },
+      [](const absl::Status&) {});
+}
+
+void Membership::suspend_removed_member() {
+  MemberLink* removed = links_.find_link(removal_->id);
   // Counting stops first, so that no later commit depends on the member.
   removed->is_suspended = true;
   stream_.handle_link_change();
-  removal_ = Removal{id, stream_.get_commit_point(), heartbeats_.start_round(), std::move(done)};
-  if (counts_partial_copies(request, *removed)) {
+  removal_->is_member_suspended = true;
+  removal_->commit_point = stream_.get_commit_point();
+  removal_->round = heartbeats_.start_round();
+  if (counts_partial_copies(removal_->request, *removed)) {
     const RedundancyCheck::Bounds bounds{get_chunk_count(writer_.get_volume().record.size_bytes()),
                                          removal_->commit_point, heartbeats_.get_highest_trim(),
                                          removal_->round};
     redundancy_check_.emplace(links_, bounds, [this] { advance_removal(); });
   }
-  removal_timer_.start(kRemovalTimeout, [this] { finish_removal(make_incomplete_error()); });
 }
 
 void Membership::advance_removal() {
   if (removal_->is_swap_submitted) return;
+  if (!removal_->is_member_suspended) {
+    removal_->may_lower_quorum = writer_.is_idle() && witnesses_.may_lower_quorum();
+    if (removal_->may_lower_quorum) suspend_removed_member();
+    return;
+  }
   if (!may_remove_member(links_.list_evidence(removal_->round), removal_->commit_point)) {
     if (!redundancy_check_) return;
     redundancy_check_->inspect_members();
@@ -105,8 +133,9 @@ void Membership::advance_removal() {
   // Later the reports prove nothing.
   writer_.submit_expiring_change(
       loop_.get_time() + kRemovalTimeout,
-      [id = removal_->id](proto::VolumeRecord& record) {
-        remove_member(record, id);
+      [this](proto::VolumeRecord& record) {
+        remove_member(record, removal_->id);
+        if (removal_->may_lower_quorum) finish_shrinking(record);
         return absl::OkStatus();
       },
       [this](const absl::Status& status) {
@@ -117,8 +146,9 @@ void Membership::advance_removal() {
 
 void Membership::withdraw_removal() {
   writer_.submit_change(
-      [id = removal_->id](proto::VolumeRecord& record) {
-        revoke_announcement(record, id);
+      [this](proto::VolumeRecord& record) {
+        revoke_announcement(record, removal_->id);
+        if (removal_->may_lower_quorum) finish_shrinking(record);
         return absl::OkStatus();
       },
       [this](const absl::Status& status) {
@@ -134,7 +164,7 @@ void Membership::finish_removal(const absl::Status& status) {
   redundancy_check_.reset();
   removal_timer_.cancel();
   // A submitted swap fails only in a superseded epoch, and may have been applied before that.
-  if (!removal.is_swap_submitted) {
+  if (removal.is_member_suspended && !removal.is_swap_submitted) {
     links_.find_link(removal.id)->is_suspended = false;
     stream_.handle_link_change();
   }
@@ -154,6 +184,8 @@ bool Membership::can_prune_ends() const {
 
 void Membership::advance() {
   if (removal_) return advance_removal();
+  if (writer_.is_idle() && writer_.get_volume().record.is_shrinking())
+    return submit_shrinking_flag(false);
   if (!writer_.is_idle() || (find_promotable_members() == 0 && !can_prune_ends())) return;
   writer_.submit_change(
       [this](proto::VolumeRecord& record) {

@@ -4,6 +4,7 @@
 #include "replication/owner/heartbeats.h"
 #include "replication/owner/record_writer.h"
 #include "replication/owner/redundancy_check.h"
+#include "replication/owner/witness_quorum.h"
 
 namespace remora {
 
@@ -11,11 +12,12 @@ namespace remora {
 // class decides whether that is safe, so a wrong or stale plan cannot cost a copy.
 class Membership {
  public:
-  Membership(EventLoop& loop, RecordWriter& writer, MemberLinks& links, WriteStream& stream,
-             Heartbeats& heartbeats)
+  Membership(EventLoop& loop, RecordWriter& writer, MemberLinks& links,
+             const WitnessQuorum& witnesses, WriteStream& stream, Heartbeats& heartbeats)
       : loop_(loop),
         writer_(writer),
         links_(links),
+        witnesses_(witnesses),
         stream_(stream),
         heartbeats_(heartbeats),
         removal_timer_(loop) {}
@@ -30,15 +32,21 @@ class Membership {
  private:
   struct Removal {
     ReplicaId id;
-    Sequence commit_point;  // When the member stopped counting.
-    uint64_t round = 0;     // Of the first reports that were requested afterwards.
+    proto::ChangeMembersRequest request;
+    Sequence commit_point{};  // When the member stopped counting.
+    uint64_t round = 0;       // Of the first reports that were requested afterwards.
     StatusCallback done;
+    bool may_lower_quorum = false;  // A quorum has stored the record with `is_shrinking`.
+    bool is_member_suspended = false;
     bool is_swap_submitted = false;
   };
 
   absl::Status check_request(const proto::ChangeMembersRequest& request) const;
   void probe_before_removal(const proto::ChangeMembersRequest& request, StatusCallback done);
   void start_removal(const proto::ChangeMembersRequest& request, StatusCallback done);
+  bool does_removal_lower_quorum() const;
+  void submit_shrinking_flag(bool is_shrinking);
+  void suspend_removed_member();
   void advance_removal();
   void withdraw_removal();
   void finish_removal(const absl::Status& status);
@@ -48,6 +56,7 @@ class Membership {
   EventLoop& loop_;
   RecordWriter& writer_;
   MemberLinks& links_;
+  const WitnessQuorum& witnesses_;
   WriteStream& stream_;
   Heartbeats& heartbeats_;
   StatusCallback probe_waiter_;  // Of the removal that awaits the probe of etcd.

@@ -49,7 +49,7 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       stream_(host.loop, links_, share_, *this),
       heartbeats_(host.loop, record_, record_revision_, links_, stream_, heat_, *this),
       lease_(host.loop),
-      membership_(host.loop, writer_, links_, stream_, heartbeats_),
+      membership_(host.loop, writer_, links_, witnesses_, stream_, heartbeats_),
       exclusion_(host, writer_, links_, stream_),
       closer_(host, writer_, links_, stream_, heartbeats_, *this),
       heartbeat_interval_(kActiveHeartbeatInterval),
@@ -126,14 +126,9 @@ void Owner::open_epoch() {
   lease_expiry_timer_.start(std::max(wait, Duration::zero()), [this] { start_serving_if_ready(); });
 }
 
-// The adopted writes may depend on a member that was announced with the claim, which no recovery
-// takes its members from.
 bool Owner::is_opening_witnessed() const {
-  const MemberMask new_members = links_.select(
-      [](const MemberLink& link) { return link.is_announced && link.member.is_unannounced(); });
-  return (new_members == 0 && !witnesses_.is_quorum_required()) ||
-         witnesses_.has_quorum(
-             [](const MemberLink& link) { return link.session.has_applied_ends; });
+  return witnesses_.has_quorum(
+      [](const MemberLink& link) { return link.session.has_applied_ends; });
 }
 
 // If etcd is lost, the members must know every epoch that has served, and where the last one ended.
@@ -171,7 +166,8 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
   for (const auto& link : links_) stream_.start_link(*link);
   send_heartbeats();
   writer_.submit_change(
-      [this, source_epoch, release_sequence, successor](proto::VolumeRecord& record) {
+      [this, source_epoch, release_sequence, successor,
+       may_lower_quorum = release.may_lower_quorum()](proto::VolumeRecord& record) {
         if (record.epoch() != source_epoch) return absl::AbortedError("a takeover has begun");
         *record.mutable_successor() = successor;
         record.set_owner_process_id(host_.process_ids.current);
@@ -179,6 +175,7 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
         for (const auto& link : links_) {
           if (link->is_suspended) revoke_announcement(record, link->address.replica_id);
         }
+        if (may_lower_quorum && record.is_shrinking()) finish_shrinking(record);
         return absl::OkStatus();
       },
       [this, epoch](const absl::Status& status) {
@@ -347,9 +344,7 @@ void Owner::renew_lease_from_etcd() {
     is_reading_record_ = false;
     if (!volume.ok() || Epoch(volume->record.epoch()) != get_epoch()) return;
     // etcd may have been rolled back.
-    lease_.extend(witnesses_.is_quorum_required()
-                      ? std::min(send_time, witnesses_.find_lease_start())
-                      : send_time);
+    lease_.extend(std::min(send_time, witnesses_.find_lease_start()));
   };
   metadata::read_volume(host_.key_values, VolumeId(record_.id()), lifetime_.guard(extend_lease));
 }
@@ -403,9 +398,7 @@ void Owner::await_record(StatusCallback done) { writer_.await_changes(std::move(
 MemberMask Owner::find_awaited_witnesses() const {
   if (!is_sealed()) return witnesses_.find_awaited_witnesses(/*is_sealing=*/true);
   const bool can_commit = is_serving() && links_.has_quorum(std::mem_fn(&MemberLink::is_streaming));
-  const bool needs_quorum = witnesses_.is_quorum_required() ||
-                            links_.select(std::mem_fn(&MemberLink::is_becoming_witness)) != 0;
-  return !can_commit && needs_quorum ? witnesses_.find_awaited_witnesses(/*is_sealing=*/false) : 0;
+  return can_commit ? 0 : witnesses_.find_awaited_witnesses(/*is_sealing=*/false);
 }
 
 proto::OwnedVolumeReport Owner::make_report() const {

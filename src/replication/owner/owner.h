@@ -101,6 +101,7 @@ class Owner final : public BlockReader,
   void handle_link_failure(MemberLink& link, const absl::Status& status) override;
   bool has_started_guest() const override { return listener_.has_started_guest(); }
   bool has_resumed_guest() const override { return listener_.has_resumed_guest(); }
+  bool may_lower_quorum() const override { return witnesses_.may_lower_quorum(); }
   void handle_release_start() override;
   void handle_release_end(const proto::Successor& successor) override;
 
@@ -131,8 +132,8 @@ class Owner final : public BlockReader,
   Revision record_revision_;
   RecordWriter writer_;
   MemberLinks links_;
-  WitnessQuorum witnesses_{host_, record_, links_};
-  MemberAnnouncer announcer_{writer_, record_revision_, links_, witnesses_};
+  WitnessQuorum witnesses_{host_, record_, record_revision_, links_};
+  MemberAnnouncer announcer_{writer_, links_, witnesses_};
   FairShare share_;
   WriteStream stream_;
   ReadHeat heat_;

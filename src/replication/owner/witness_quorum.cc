@@ -17,13 +17,16 @@ bool WitnessQuorum::is_voter(const MemberLink& link) const {
   return member.is_witness() && !is_surplus_witness(record_, member);
 }
 
-// Three lost stores may have been a later owner's quorum, and may have been replaced one by one.
+// The lost stores may have been a later owner's quorum, and may have been replaced one by one. In a
+// cluster of three hosts, such an owner cannot have committed a write without the third.
 MemberMask WitnessQuorum::find_expected_members() const {
   const MemberMask kept = links_.select([](const MemberLink& link) { return !link.is_abandoned; });
   const MemberMask lost = kept & links_.select([this](const MemberLink& link) {
     return link.is_reported_lost && is_possible_witness(record_, link.member);
   });
-  return links_.count_hosts(lost) < kCopyCount ? kept & ~lost : kept;
+  const uint32_t lost_host_limit =
+      host_.directory.count_hosts() == size_t{kCopyCount} ? kCopyCount : record_.witness_quorum();
+  return std::cmp_less(links_.count_hosts(lost), lost_host_limit) ? kept & ~lost : kept;
 }
 
 bool WitnessQuorum::has_quorum(LinkPredicate has_voted) const {
@@ -33,15 +36,12 @@ bool WitnessQuorum::has_quorum(LinkPredicate has_voted) const {
     return !link.is_suspended && has_voted(link);
   });
   if (votes == remaining) return votes != 0;
-  // Three of four witnesses include two that remain after a loss, so any two of those intersect
-  // them. That fails if the record may have gained a fifth.
-  const bool has_lost_host = links_.count_hosts(remaining) < links_.count_hosts(voters);
-  const uint32_t quorum = has_lost_host && !is_quorum_required() ? 2 : record_.witness_quorum();
-  return std::cmp_greater_equal(links_.count_hosts(votes), quorum);
+  return std::cmp_greater_equal(links_.count_hosts(votes), record_.witness_quorum());
 }
 
-bool WitnessQuorum::is_quorum_required() const {
-  return has_all_witnesses(record_) || host_.directory.count_hosts() >= size_t{kWitnessHostCount};
+bool WitnessQuorum::is_record_stored() const {
+  return has_quorum(
+      [this](const MemberLink& link) { return link.session.stored_revision == record_revision_; });
 }
 
 bool WitnessQuorum::is_seal(LinkPredicate has_replied) const {
@@ -50,7 +50,7 @@ bool WitnessQuorum::is_seal(LinkPredicate has_replied) const {
   });
   if (links_.count_hosts(missing) >= kCopyCount && (missing & find_expected_members()) != 0)
     return false;
-  return !is_quorum_required() || has_quorum(has_replied);
+  return has_quorum(has_replied);
 }
 
 bool WitnessQuorum::is_sealed() const {

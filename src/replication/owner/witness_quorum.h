@@ -11,16 +11,17 @@ class WitnessQuorum {
  public:
   using LinkPredicate = absl::FunctionRef<bool(const MemberLink&)>;
 
+  // `record_revision` is that of the record which the heartbeats carry.
   WitnessQuorum(const HostContext& host, const proto::VolumeRecord& record,
-                const MemberLinks& links)
-      : host_(host), record_(record), links_(links) {}
+                const Revision& record_revision, const MemberLinks& links)
+      : host_(host), record_(record), record_revision_(record_revision), links_(links) {}
 
   // True if `has_voted` holds for witnesses on the record's `witness_quorum` hosts, or for all that
   // can still answer. A lost witness is no vote, because it may have voted for another owner.
   bool has_quorum(LinkPredicate has_voted) const;
-  // True if an epoch serves only with a quorum. In a cluster that is too small for that to survive
-  // two failures, etcd alone can confirm an owner that only reads.
-  bool is_quorum_required() const;
+  bool is_record_stored() const;
+  // True if the swap that dismisses a witness may also lower the quorum.
+  bool may_lower_quorum() const { return record_.is_shrinking() && is_record_stored(); }
   // True if the members that have replied to a takeover leave no earlier owner a quorum.
   bool is_sealed() const;
   // Returns when the last heartbeats that a quorum has accepted were sent.
@@ -36,6 +37,7 @@ class WitnessQuorum {
 
   const HostContext& host_;
   const proto::VolumeRecord& record_;
+  const Revision& record_revision_;
   const MemberLinks& links_;
 };
 

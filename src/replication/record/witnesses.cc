@@ -40,7 +40,8 @@ bool is_record_proven(const proto::VolumeRecord& record, MemberPredicate is_seen
   const int unseen_host_count = count_hosts(record, [&](const proto::Member& member) {
     return is_possible_witness(record, member) && !is_seen(member);
   });
-  return std::cmp_less(unseen_host_count, compute_witness_quorum(record));
+  return std::cmp_less(unseen_host_count,
+                       record.is_shrinking() ? kCopyCount - 1 : compute_witness_quorum(record));
 }
 
 bool has_all_witnesses(const proto::VolumeRecord& record) {
@@ -104,6 +105,11 @@ void record_announcements(proto::VolumeRecord& record, MemberPredicate is_announ
 
 uint32_t compute_witness_quorum(const proto::VolumeRecord& record) {
   return std::min((count_witness_hosts(record) / 2) + 1, kCopyCount);
+}
+
+void finish_shrinking(proto::VolumeRecord& record) {
+  record.clear_is_shrinking();
+  record.set_witness_quorum(compute_witness_quorum(record));
 }
 
 }  // namespace remora

@@ -12,7 +12,7 @@
 
 namespace remora {
 
-// With this many witness hosts, a quorum remains after two failures, and every seal intersects it.
+// With this many witness hosts, a quorum remains after two failures.
 inline constexpr int kWitnessHostCount = 5;
 
 using MemberPredicate = absl::FunctionRef<bool(const proto::Member&)>;
@@ -24,8 +24,7 @@ bool is_possible_witness(const proto::VolumeRecord& record, const proto::Member&
 // newer record, no acknowledged write depends on an epoch or a member that `record` lacks.
 bool is_record_proven(const proto::VolumeRecord& record, MemberPredicate is_seen);
 
-// True if the record's witnesses are on kWitnessHostCount hosts. No epoch then serves a read or a
-// write without a quorum of them.
+// True if the record's witnesses are on kWitnessHostCount hosts.
 bool has_all_witnesses(const proto::VolumeRecord& record);
 
 // True for an excluded witness that enough others replace. It votes no more, and the next swap
@@ -50,7 +49,11 @@ bool is_witness_candidate(const proto::Member& member);
 void record_announcements(proto::VolumeRecord& record, MemberPredicate is_announced);
 
 // Returns a majority of the witness hosts, and at most three. The record's `witness_quorum` is
-// never lower, and falls to it only once that many hosts have stored the record.
+// never lower, and falls to it only once that many hosts have stored the record, or its predecessor
+// with `is_shrinking`.
 uint32_t compute_witness_quorum(const proto::VolumeRecord& record);
+
+// For the swap that dismisses a witness after a quorum has stored `is_shrinking`.
+void finish_shrinking(proto::VolumeRecord& record);
 
 }  // namespace remora
