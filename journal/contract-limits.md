@@ -11,14 +11,15 @@ wrong, and the review found one new fault. Each fix has a test that failed befor
 | Id | Argument | Refutation and fix |
 |---|---|---|
 | W67 | A spare lacks the coverage to show that its version is current, so a read waits 10 s for a repair. | The damaged member has that coverage, and now reports the version. The owner asks the spares for it. The 10 s counted from the spare's connection, so with a spare that had never left the read failed at once. |
-| A7 | No client can detect that an existing etcd got its CRL without a restart. | One observation cannot, but two can. `revoke` records `process_start_time_seconds` at the first refusal, and completes once that has changed. An operator who restarts before that observation restarts twice. |
+| A7 | No client can detect that an existing etcd got its CRL without a restart. | One observation cannot, but two can. `revoke` records etcd's count of scrapes at each refusal, and completes once that has failed to rise. An operator who restarts before that observation restarts twice. |
 | New | `revoke` said that the daemons refuse the key, and asked none. | A host that is cut off from etcd accepts it. The command now revokes a probe key last, and requires each running daemon to refuse that. This leaves one key in etcd for each check. |
 | L59 | Only writes to silent hosts are invisible after a salvage. | An acknowledged write on a reachable member was invisible too, until its commit point arrived, and `delete --force` destroyed it. A tail record after the salvage's end now counts. |
 | L72 | A host can use a rolled-back etcd until its freeze is written. | It can remember the pending freeze, and now does. |
 | L52 | An MBR does not record its sector size. | The offset of a partition's signature shows it. |
 
-Rejected for A7: a start time after the revocation, because the restart may precede the CRL. The chosen check has one gap. etcd derives its
-start time from the wall clock, so a step of that clock between the two commands looks like a restart.
+Rejected for A7: a start time after the revocation, because the restart may precede the CRL. A change of `process_start_time_seconds`
+was built first, but etcd derives it from the wall clock, so a step of that clock looked like a restart. The counter cannot fall without one.
+It can hide one, if the new process is scraped more often than the old one was before the command is repeated; that costs another restart.
 
 ## Upheld
 

@@ -33,12 +33,13 @@ class ExternalEtcd:
                           self.certificates / "ca.key", *options)
         return f"--etcd-certificate {path}.crt --etcd-key {path}.key"
 
-    def start(self, *trusted_paths, options=()):
+    def start(self, *trusted_paths, options=(), launcher=()):
         trusted_path = self.certificates / "trusted.pem"
         trusted_path.write_text("".join(
             path.read_text() for path in (self.certificates / "ca.crt", *trusted_paths)))
         peer_url = f"http://{self.deployment.reserve_address()}"
         self.deployment.start("etcd", [
+            *launcher,
             "etcd", f"--data-dir={self.deployment.directory / 'etcd'}", "--client-cert-auth",
             f"--listen-client-urls=https://{self.address}", f"--listen-peer-urls={peer_url}",
             f"--advertise-client-urls=https://{self.address}", f"--trusted-ca-file={trusted_path}",
@@ -201,6 +202,29 @@ def test_revocation_is_incomplete_after_an_overwrite_of_the_crl_without_a_restar
     etcd.restart()
     assert administrator.run("cluster revoke host0")["is_complete"]
     assert not is_connection_served(connection)
+
+
+def test_revocation_does_not_take_a_step_of_the_clock_for_a_restart(etcd):
+    """A7. etcd derives its start time from `btime` in /proc/stat, which follows the wall clock."""
+    administrator = etcd.deployment.administrator
+    certificates = administrator.directory / "certificates"
+    etcd.initialize(administrator)
+    etcd.start(certificates / "ca.crt")
+    etcd.deployment.issue("host host0")
+    administrator.run("cluster revoke host0 --force")
+    etcd.deployment.kill("etcd")
+    stat_path = etcd.deployment.directory / "stat"
+    stat_path.write_text("btime 1000000\n")
+    etcd.start(certificates / "ca.crt", options=[f"--client-crl-file={certificates}/etcd.crl"],
+               launcher=["unshare", "--map-root-user", "--mount", "sh", "-c",
+                         'mount --bind "$0" /proc/stat && exec "$@"', str(stat_path)])
+    for boot_time in (1000000, 1003600, 996400):
+        stat_path.write_text(f"btime {boot_time}\n")
+        with pytest.raises(CommandError, match="incomplete.*restart the members"):
+            administrator.run("cluster revoke host0")
+    etcd.restart()
+    for _ in range(5):
+        assert administrator.run("cluster revoke host0")["is_complete"]
 
 
 def test_etcd_with_its_own_certificates_permits_rotation_but_confirms_no_revocation(etcd):

@@ -1,6 +1,8 @@
 #include "cli/setup/etcd_certificate_probe.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -45,38 +47,46 @@ fs::path get_refusal_path(const AuthorityDirectory& authority, const std::string
          fmt::format("{:x}-{}", serial_number, member);
 }
 
-// Returns a line that changes with each restart of `member`.
-absl::StatusOr<std::string> fetch_start_time_metric(const AuthorityDirectory& authority,
-                                                    const std::string& member) {
+// Returns how many earlier requests for /metrics `member` has answered since its start.
+absl::StatusOr<double> fetch_scrape_count(const AuthorityDirectory& authority,
+                                          const std::string& member) {
+  constexpr absl::string_view kMetric = R"(promhttp_metric_handler_requests_total{code="200"})";
   REMORA_ASSIGN_OR_RETURN(
       const std::string response,
       fetch_https_response(member, authority.get_etcd_administrator(), "/metrics"));
-  const std::vector<std::string> lines = absl::StrSplit(response, '\n');
-  for (size_t index = 0; index + 1 < lines.size(); ++index) {  // The last line may be truncated.
-    if (lines[index].starts_with("process_start_time_seconds ")) return lines[index];
+  std::vector<absl::string_view> lines = absl::StrSplit(response, '\n');
+  lines.pop_back();  // It may be truncated.
+  for (absl::string_view line : lines) {
+    double count = 0;
+    if (absl::ConsumePrefix(&line, kMetric) && absl::SimpleAtod(line, &count)) return count;
   }
   return absl::UnavailableError(
-      fmt::format("etcd at {} reports no process_start_time_seconds in /metrics", member));
+      fmt::format("etcd at {} reports no {} in /metrics", member, std::string(kMetric)));
 }
 
 // etcd checks its CRL only for new connections, and the operator of an existing etcd may overwrite
 // the file in use. So only a restart after an observed refusal proves that the open ones have
-// ended. Call when `member` refuses `serial_number`. The first call records the member's start
-// time.
+// ended. Call when `member` refuses `serial_number`. Each call records a counter that it also
+// raises, so only a restart lets a later call read no higher value. The start time would not do: it
+// follows steps of the wall clock.
 absl::Status check_restart_follows_refusal(const AuthorityDirectory& authority,
                                            const std::string& member, uint64_t serial_number) {
   REMORA_ASSIGN_OR_RETURN(
       const bool trusts_authority,
       is_accepted_by_member(authority, member, authority.get_tls_files(kAdministratorName)));
   if (!trusts_authority) return absl::OkStatus();  // It reads its authorities only at its start.
-  REMORA_ASSIGN_OR_RETURN(const std::string start_time, fetch_start_time_metric(authority, member));
+  constexpr const char* kRestarted = "restarted";
   const fs::path path = get_refusal_path(authority, member, serial_number);
-  if (!fs::exists(path)) {
-    fs::create_directory(path.parent_path());
-    REMORA_RETURN_IF_ERROR(replace_file(path, start_time, kCertificateMode));
+  REMORA_ASSIGN_OR_RETURN(const double scrape_count, fetch_scrape_count(authority, member));
+  if (fs::exists(path)) {
+    REMORA_ASSIGN_OR_RETURN(const std::string recorded, read_file(path));
+    double recorded_count = 0;
+    if (recorded == kRestarted ||
+        (absl::SimpleAtod(recorded, &recorded_count) && scrape_count <= recorded_count))
+      return replace_file(path, kRestarted, kCertificateMode);
   }
-  REMORA_ASSIGN_OR_RETURN(const std::string recorded_start_time, read_file(path));
-  if (recorded_start_time != start_time) return absl::OkStatus();
+  fs::create_directory(path.parent_path());
+  REMORA_RETURN_IF_ERROR(replace_file(path, fmt::format("{}", scrape_count), kCertificateMode));
   return absl::FailedPreconditionError(
       fmt::format("etcd at {} refuses new connections with the revoked certificate, but may have "
                   "open ones; restart the members one at a time",
