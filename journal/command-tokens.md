@@ -24,8 +24,8 @@ Only the last was built. At first every call had a grant of its own, which took 
 - A resize or limit that etcd already shows still asks the guest's owner, so it now fails while that host is down.
 - A switchover has no token, because its pause must not include etcd. A destination that has to take over refuses the first
   attempt, and the leader's second one has a token.
-- A creation has none, because a late one takes nothing from anybody. Nor has a change of maintenance: every later one rewrites that
-  record, and a leader without its key must still answer from it.
+- A creation and a change of maintenance had none at first, because a late one takes nothing from anybody. But an operator who has
+  checked that a failed command had no effect was then wrong, so they have tokens too.
 
 ## The deadline comes from the client
 

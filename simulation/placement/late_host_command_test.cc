@@ -73,6 +73,35 @@ TEST_P(LateHostCommandTest, RequestDoesNotUndoAnEnd) {
   EXPECT_EQ(get_host_status("host1").maintenance(), proto::MAINTENANCE_STATE_NONE);
 }
 
+// W100.
+TEST_P(LateHostCommandTest, MaintenanceDoesNotChangeAfterTheReply) {
+  run_delayed_command(rpc::kStartMaintenance);
+  const Revision revision = etcd.read(metadata::kMaintenanceKey).revision;
+  scheduler.run_for(2 * kRequestDelay);
+  EXPECT_EQ(etcd.read(metadata::kMaintenanceKey).revision, revision);
+}
+
+TEST_F(ServiceFixture, FailedCreationCreatesNoVolumeLater) {
+  add_hosts(5);
+  scheduler.run_for(1s);
+  ASSERT_TRUE(create_volume("first").ok());
+  const std::string key = metadata::get_volume_name_key("late");
+  bool has_failed = false;
+  rpc::Channel channel(client.process, "placement",
+                       [this] { return client.network.connect("placement0:1", "placement"); });
+  proto::CreateVolumeRequest request;
+  request.set_name("late");
+  request.set_size_bytes(kGiB);
+  channel.call(rpc::kCreateVolume, request, 50s,
+               [&](const auto& result) { has_failed = !result.ok(); });
+  ASSERT_TRUE(scheduler.run_until([&] {
+    get_store().delay_next_put(key, 40s);  // Delays each attempt.
+    return has_failed;
+  }));
+  scheduler.run_for(60s);
+  EXPECT_EQ(etcd.read(key).revision, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(EachRequest, LateHostCommandTest, ::testing::Range(1, 7));
 
 }  // namespace

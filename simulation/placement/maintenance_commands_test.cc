@@ -59,7 +59,9 @@ class MaintenanceTest : public ServiceFixture {
                 [&](const auto& reply) { replies.push_back(describe_reply(reply)); });
     }
     EXPECT_TRUE(scheduler.run_until([&] { return replies.size() == 2; }));
-    EXPECT_THAT(replies, Contains(HasSubstr("is in maintenance")));
+    // A deposed leader gets no token.
+    const char* refusal = first_instance == second_instance ? "is in maintenance" : "expired";
+    EXPECT_THAT(replies, Contains(HasSubstr(refusal)));
     return static_cast<int>(std::ranges::count(replies, "granted"));
   }
 };

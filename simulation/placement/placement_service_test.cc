@@ -173,21 +173,18 @@ TEST_F(PlacementServiceTest, MigrationNeedsNoEtcdAndDataFollowsTheGuest) {
 
 TEST_F(PlacementServiceTest, ConcurrentPreparationsKeepEachStoreWithinTheAdmissionLimit) {
   constexpr int kVolumeCount = 6;
-  add_hosts(4);
+  add_hosts(5);  // No volume lacks a spare, which would go to the new host.
   for (int index = 0; index < kVolumeCount; ++index) add_guest(std::to_string(index), "host0");
   scheduler.run_for(1s);
   finishes_copies = false;
   rpc::Channel channel(client.process, "placement",
                        [&] { return client.network.connect("placement0:1", "placement"); });
-  // On an open connection, the commands precede the planner's spares on the new host.
-  channel.call(rpc::kCheckLeader, {}, 1s, [](const auto& /*result*/) {});
-  scheduler.run_for(100ms);
   add_hosts(1, /*store_bytes=*/3 * kGiB, /*store_count=*/2);
   int reply_count = 0;
   for (int index = 0; index < kVolumeCount; ++index) {
     proto::MigrateVolumeRequest request;
     request.set_name(std::to_string(index));
-    request.set_host("host4");
+    request.set_host("host5");
     channel.call(rpc::kPrepareMigration, request, 10s, [&](const auto& result) {
       EXPECT_TRUE(result.ok());
       ++reply_count;
@@ -196,7 +193,7 @@ TEST_F(PlacementServiceTest, ConcurrentPreparationsKeepEachStoreWithinTheAdmissi
   ASSERT_TRUE(scheduler.run_until([&] { return reply_count == kVolumeCount; }));
   finishes_copies = true;
   scheduler.run_for(2s);
-  const proto::HostStatus host = get_host_status("host4");
+  const proto::HostStatus host = get_host_status("host5");
   EXPECT_EQ(host.stores(0).live_bytes(), 2 * kGiB);
   EXPECT_EQ(host.stores(1).live_bytes(), 2 * kGiB);
 }

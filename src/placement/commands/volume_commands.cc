@@ -70,43 +70,49 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
 
 }  // namespace
 
-void VolumeCommands::create_volume(const proto::CreateVolumeRequest& request, StatusReply done) {
+void VolumeCommands::create_volume(const proto::CreateVolumeRequest& request,
+                                   const CommandLimits& limits, StatusReply done) {
+  const CommandDeadline deadline = limits.deadline;
   if (absl::Status status = validate_request(context_, request); !status.ok()) return done(status);
-  if (request.host().empty()) return choose_hosts(request, nullptr, std::move(done));
+  if (request.host().empty()) return choose_hosts(request, deadline, nullptr, std::move(done));
   context_.monitor.refresh_host(
-      request.host(),
-      on_success(std::move(done), [this, request](const HostView* host, StatusReply done) {
-        choose_hosts(request, host, std::move(done));
-      }));
+      request.host(), on_success(std::move(done),
+                                 [this, request, deadline](const HostView* host, StatusReply done) {
+                                   choose_hosts(request, deadline, host, std::move(done));
+                                 }));
 }
 
 // Hosts that have only just started matter only if the known ones do not suffice.
 void VolumeCommands::choose_hosts(const proto::CreateVolumeRequest& request,
-                                  const HostView* first_host, StatusReply done) {
+                                  CommandDeadline deadline, const HostView* first_host,
+                                  StatusReply done) {
   const auto members = plan_initial_members(context_.hosts, first_host);
   if (members.ok() && std::ssize(*members) > kCopyCount) {
-    return execute_creation(request, *members, {}, std::move(done));
+    return execute_creation(request, deadline, *members, {}, std::move(done));
   }
-  context_.monitor.refresh_all_hosts([this, request, first_host, done = std::move(done)]() mutable {
-    const auto members = plan_initial_members(context_.hosts, first_host);
-    if (!members.ok()) return done(members.status());
-    execute_creation(request, *members, {}, std::move(done));
-  });
+  context_.monitor.refresh_all_hosts(
+      [this, request, deadline, first_host, done = std::move(done)]() mutable {
+        const auto members = plan_initial_members(context_.hosts, first_host);
+        if (!members.ok()) return done(members.status());
+        execute_creation(request, deadline, *members, {}, std::move(done));
+      });
 }
 
 // An attempt that timed out may still be applied. It must not bring back a deleted volume, so each
 // requires that no volume has been deleted since it was sent.
 void VolumeCommands::execute_creation(const proto::CreateVolumeRequest& request,
+                                      CommandDeadline deadline,
                                       const std::vector<Addition>& members,
                                       std::set<VolumeId> attempted_ids, StatusReply done) {
   const proto::VolumeRecord record = make_record(context_, request, members);
   attempted_ids.emplace(record.id());
   context_.hosts.count_members(record, 1);  // So that concurrent creations choose other hosts.
-  auto handle_result = [this, request, members, record, attempted_ids, done = std::move(done)](
+  auto handle_result = [this, request, deadline, members, record, attempted_ids,
+                        done = std::move(done)](
                            const absl::StatusOr<TransactionResult>& result) mutable {
     context_.hosts.count_members(record, -1);
     if (!result.ok() && std::ssize(attempted_ids) < kMaxCreationAttempts) {
-      return execute_creation(request, members, attempted_ids, std::move(done));
+      return execute_creation(request, deadline, members, attempted_ids, std::move(done));
     }
     if (!result.ok()) {
       return done(absl::UnknownError(fmt::format("volume '{}' may or may not have been created: {}",
@@ -116,7 +122,7 @@ void VolumeCommands::execute_creation(const proto::CreateVolumeRequest& request,
     if (result->current.at(1).revision == 0) {
       last_deletion_revision_ = result->current.at(2).revision;
       attempted_ids.erase(VolumeId(record.id()));
-      return execute_creation(request, members, attempted_ids, std::move(done));
+      return execute_creation(request, deadline, members, attempted_ids, std::move(done));
     }
     const auto name = metadata::decode_value<proto::VolumeName>(result->current.at(1));
     if (!name.ok() || !attempted_ids.contains(VolumeId(name->volume_id()))) {
@@ -129,7 +135,7 @@ void VolumeCommands::execute_creation(const proto::CreateVolumeRequest& request,
   };
   Transaction transaction = metadata::make_volume_transaction({}, &record);
   transaction.conditions.push_back({metadata::kLastDeletionKey, last_deletion_revision_});
-  context_.store.execute(std::move(transaction), lifetime_.guard(std::move(handle_result)));
+  context_.tokens.execute_transaction(deadline, std::move(transaction), std::move(handle_result));
 }
 
 void VolumeCommands::reply_to_creation(const VersionedVolume& volume, StatusReply done) {

@@ -25,7 +25,8 @@ class VolumeCommands {
       : context_(context), reconciler_(reconciler) {}
 
   // Writes only the record. Hosts create the replicas at the first attachment.
-  void create_volume(const proto::CreateVolumeRequest& request, StatusReply done);
+  void create_volume(const proto::CreateVolumeRequest& request, const CommandLimits& limits,
+                     StatusReply done);
   void delete_volume(const proto::NamedVolumeRequest& request, const CommandLimits& limits,
                      EmptyCallback done);
   void update_volume(const proto::VolumeUpdate& update, const CommandLimits& limits,
@@ -58,10 +59,10 @@ class VolumeCommands {
     int attempt_count = 0;
   };
 
-  void choose_hosts(const proto::CreateVolumeRequest& request, const HostView* first_host,
-                    StatusReply done);
+  void choose_hosts(const proto::CreateVolumeRequest& request, CommandDeadline deadline,
+                    const HostView* first_host, StatusReply done);
   // `attempted_ids` are those of earlier attempts whose outcome is unknown.
-  void execute_creation(const proto::CreateVolumeRequest& request,
+  void execute_creation(const proto::CreateVolumeRequest& request, CommandDeadline deadline,
                         const std::vector<Addition>& members, std::set<VolumeId> attempted_ids,
                         StatusReply done);
   void reply_to_creation(const VersionedVolume& volume, StatusReply done);

@@ -112,7 +112,8 @@ void MaintenanceRegistry::swap_record() {
   if (!operation.deadline && next.SerializeAsString() == current.record.SerializeAsString()) {
     return finish_operation(absl::OkStatus());
   }
-  context_.store.execute(
+  context_.tokens.execute_transaction(
+      operation.deadline.value_or(CommandDeadline(context_.loop)),
       {.conditions = {{metadata::kMaintenanceKey, current.revision}},
        .puts = {{metadata::kMaintenanceKey, metadata::encode_value(next)}}},
       lifetime_.guard([this, next](const absl::StatusOr<TransactionResult>& result) {
