@@ -54,6 +54,8 @@ def add_rig_options(parser: argparse.ArgumentParser) -> None:
         help="the cores of the whole rig, such as 8-15 (default: all)")
     add("--reserved-cores", type=int, choices=range(4), default=0,
         help="I/O threads of each host, each on a core without a guest (default: 0, shared cores)")
+    add("--unprivileged", action="store_true",
+        help="give the daemons no capability, instead of those of the systemd unit")
     add("--distribution", choices=("zipf", "uniform"), default="zipf",
         help="of the database's writes (default: zipf)")
     add("--frontend", choices=("nbd", "vhost-user-blk"), default="nbd")
@@ -85,7 +87,8 @@ def main() -> None:
     print(f"Devices in memory, flash model {options.flash_model}: no durability result. "
           f"Scale {options.scale:g}, {options.write_rate} {options.distribution} writes/s over "
           f"{options.frontend}, {len(options.layout.shared)} shared cores, "
-          f"{options.reserved_cores} reserved for each host.\n", flush=True)
+          f"{options.reserved_cores} reserved for each host"
+          f"{', unprivileged' * options.unprivileged}.\n", flush=True)
     report_rows(options, rows)
 
 

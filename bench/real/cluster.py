@@ -10,12 +10,13 @@ from pathlib import Path
 from typing import Any
 
 from bench.commands import DATA_TIMEOUT_S, make_command, run_command, run_remora
-from bench.real.cores import CoreLayout, ThreadPinner, make_pinned_command
+from bench.real.cores import CoreLayout, ThreadPinner, format_cores, make_pinned_command
 from bench.real.rig import (CLUSTER_DIRECTORY, HOSTS, SWITCH_ADDRESS, get_address,
                             get_device_directory, make_host_command)
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 HTTP_PORT = 9400
+UNIT_PATH = Path(__file__).parents[2] / "packaging/debian/remora.remora-node.service"
 METRIC_PATTERN = re.compile(r"^remora_(\w+)\{(.*)\} (\S+)$", re.MULTILINE)
 # A thread's name loses its index.
 SUFFIX_PATTERN = re.compile(r'\b(?:(?:cause|le|operation)="([^"]+)|thread="([a-z]+))')
@@ -42,11 +43,21 @@ def update_configuration(host: str, settings: Mapping[str, object]) -> None:
     path.write_text("\n".join(lines) + "\n")
 
 
+def read_unit_capabilities() -> list[str]:
+    """Returns those that the shipped systemd unit gives the daemon, in the form `sys_nice`."""
+    lines = re.findall(r"^AmbientCapabilities=.*", UNIT_PATH.read_text(), re.MULTILINE)
+    return re.findall(r"cap_(\w+)", " ".join(lines).lower())
+
+
 class RigCluster:
     def __init__(self, cli_path: Path, layout: CoreLayout, capacities_bytes: Mapping[str, int],
-                 init_arguments: Sequence[str]) -> None:
+                 init_arguments: Sequence[str], is_privileged: bool) -> None:
         self.cli_path = cli_path
         self.layout = layout
+        self.capabilities = read_unit_capabilities() if is_privileged else []
+        # Release 0.4.1 lacks the setting, so pin_io_threads() does the same from outside.
+        self.has_reserved_cores = "--reserved-cores" in run_command(
+            make_command(cli_path, "dev init --help"))
         # The balancer waits for the replacement delay too. It would even out the stores.
         self.run_cli(
             f"dev init --nodes {len(HOSTS)} --preallocate --capacity 32MiB "
@@ -56,8 +67,11 @@ class RigCluster:
         for host, reserved_cores in zip(HOSTS, layout.reserved):
             update_configuration(host, {"capacity": capacities_bytes[host],
                                         "data_directory": str(get_device_directory(host)),
-                                        "http_address": f"{get_address(host)}:{HTTP_PORT}",
-                                        "io_thread_count": len(reserved_cores) or None})
+                                        "http_address": f"{get_address(host)}:{HTTP_PORT}"})
+            if reserved_cores or not any("--io-threads" in word for word in init_arguments):
+                update_configuration(host, {"io_thread_count": len(reserved_cores) or None})
+            if reserved_cores and self.has_reserved_cores:
+                update_configuration(host, {"reserved_cores": format_cores(reserved_cores)})
         run_command(make_pinned_command(layout.shared,
                                         self._make_restart_command("etcd placement")))
         self.restart_hosts()
@@ -79,10 +93,14 @@ class RigCluster:
                 if entry["name"] in HOSTS}
 
     def pin_io_threads(self) -> None:
+        if self.has_reserved_cores:
+            return
         pids = self.get_host_pids()
         for host, reserved_cores in zip(HOSTS, self.layout.reserved):
             if named_cores := {f"io{index}": core for index, core in enumerate(reserved_cores)}:
                 ThreadPinner(pids[host], named_cores, self.layout.shared).start_pinning()
 
     def _make_restart_command(self, names: str) -> list[str]:
-        return make_command(self.cli_path, f"dev restart {names} --cluster", CLUSTER_DIRECTORY)
+        return make_command(
+            "setpriv", "--bounding-set=" + ",+".join(["-all", *self.capabilities]),
+            *make_command(self.cli_path, f"dev restart {names} --cluster", CLUSTER_DIRECTORY))

@@ -27,8 +27,12 @@ def parse_cores(text: str) -> list[int]:
     return sorted(cores)
 
 
+def format_cores(cores: Sequence[int]) -> str:
+    return ",".join(map(str, cores))
+
+
 def make_pinned_command(cores: Sequence[int], command: Sequence[str]) -> list[str]:
-    return make_command("taskset", f"--cpu-list {','.join(map(str, cores))}", *command)
+    return make_command("taskset", f"--cpu-list {format_cores(cores)}", *command)
 
 
 @dataclasses.dataclass(frozen=True)

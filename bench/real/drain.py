@@ -82,7 +82,8 @@ class RigDrain:
         self._print_progress("starting the cluster")
         cluster = RigCluster(self.cli_path, self.layout,
                              {host: self.shape.get_capacity_bytes(host) for host in HOSTS},
-                             get_up_arguments(self.options, self.run.build))
+                             get_up_arguments(self.options, self.run.build),
+                             is_privileged=not self.options.unprivileged)
         self._print_progress("filling the volumes")
         is_dense = "dense" in self.shape.conditions
         generator = self._fill_and_age(cluster) if is_dense else self._start_generator()

@@ -363,7 +363,7 @@ class ScaleBenchmark {
   const uint64_t chunk_count_;  // Of each replica.
   const std::vector<std::byte> zeros_{kMaxTransferBlocks * kBlockBytes};
   std::array<uint32_t, kMaxTransferBlocks> checksums_{};
-  std::unique_ptr<Reactor> reactor_ = Reactor::create({.poll_duration = 0s}).value();
+  std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   std::mt19937_64 random_{reactor_->draw_random()};
   DiscardingDisk disk_;
   UpdateState updates_;

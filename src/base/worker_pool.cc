@@ -1,7 +1,11 @@
 #include "base/worker_pool.h"
 
+#include <optional>
+
 #include "base/check.h"
+#include "base/thread_cores.h"
 #include "base/thread_creation.h"
+#include "base/thread_priority.h"
 
 namespace remora {
 namespace {
@@ -15,8 +19,8 @@ WorkerPool& get_retry_pool() {
 
 }  // namespace
 
-WorkerPool::WorkerPool(const char* name, size_t max_thread_count)
-    : name_(name), max_thread_count_(max_thread_count) {
+WorkerPool::WorkerPool(const char* name, size_t max_thread_count, Priority priority)
+    : name_(name), max_thread_count_(max_thread_count), priority_(priority) {
   sem_init(&wakeups_, /*pshared=*/0, /*value=*/0);
   retry_target_->pool = this;
 }
@@ -54,10 +58,9 @@ void WorkerPool::start_retry_thread() {
 void WorkerPool::try_start_thread() {
   const ThreadCreationRetryScope creator_scope(/*is_enabled=*/this == &get_retry_pool());
   try {
-    threads_.emplace_back([this] {
-      pthread_setname_np(pthread_self(), name_);
-      const ThreadCreationRetryScope task_scope;
-      while (Callback<void()> next = wait_for_task()) next();
+    threads_.emplace_back([this, cores = get_helper_cores()] {
+      if (!cores.empty()) set_thread_cores(cores).IgnoreError();
+      run_tasks();
     });
   } catch (const std::system_error&) {
     if (this == &get_retry_pool()) throw;
@@ -74,6 +77,21 @@ void WorkerPool::retry_thread_start() {
   const std::scoped_lock lock(mutex_);
   is_retry_pending_ = false;
   if (threads_.empty()) try_start_thread();
+}
+
+void WorkerPool::run_tasks() {
+  std::optional<ElevatedPriority> priority;
+  if (priority_ == Priority::kElevated) {
+    priority.emplace();
+  } else {
+    reset_thread_priority();
+  }
+  pthread_setname_np(pthread_self(), name_);
+  const ThreadCreationRetryScope task_scope;
+  while (Callback<void()> next = wait_for_task()) {
+    next();
+    if (priority) priority->enforce_budget();
+  }
 }
 
 Callback<void()> WorkerPool::wait_for_task() {

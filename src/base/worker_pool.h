@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/callback.h"
+#include "base/priority_mutex.h"
 
 namespace remora {
 
@@ -17,7 +18,10 @@ namespace remora {
 // ThreadCreationRetryScope. Thread-safe.
 class WorkerPool {
  public:
-  WorkerPool(const char* name, size_t max_thread_count);
+  // kElevated is for tasks that guests' requests wait for; see ElevatedPriority.
+  enum class Priority : uint8_t { kNormal, kElevated };
+
+  WorkerPool(const char* name, size_t max_thread_count, Priority priority = Priority::kNormal);
   ~WorkerPool();
 
   void submit_task(Callback<void()> task);
@@ -36,11 +40,13 @@ class WorkerPool {
   // Requires mutex_.
   void try_start_thread();
   void retry_thread_start();
+  void run_tasks();
   Callback<void()> wait_for_task();
 
   const char* name_;
   const size_t max_thread_count_;
-  std::mutex mutex_;
+  const Priority priority_;
+  PriorityMutex mutex_;
   // Not a condition variable: glibc's can block a notifier until an earlier waiter has woken.
   sem_t wakeups_{};
   std::deque<Callback<void()>> tasks_;

@@ -69,8 +69,7 @@ absl::StatusOr<Connections> connect_to_cluster(const fs::path& directory,
   spdlog::set_default_logger(spdlog::stderr_logger_mt("remora"));
   spdlog::set_pattern("%v");
   Connections connections;
-  REMORA_ASSIGN_OR_RETURN(connections.reactor,
-                          Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(connections.reactor, Reactor::create());
   REMORA_ASSIGN_OR_RETURN(connections.network,
                           create_network(*connections.reactor, config.daemon.tls));
   connections.etcd =

@@ -275,6 +275,15 @@ void ConfigFile::read_boolean(const std::string& key, bool& value) {
   });
 }
 
+void ConfigFile::read_cores(const std::string& key, CoreSet& value) {
+  std::string text;
+  read_string(key, Presence::kOptional, text, [&](const std::string& list) {
+    const absl::StatusOr<CoreSet> cores = parse_cores(list);
+    if (cores.ok()) value = *cores;
+    return cores.status();
+  });
+}
+
 absl::Status ConfigFile::finish() const { return document_->finish(); }
 
 absl::StatusOr<Duration> convert_seconds(double seconds) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/core_set.h"
 #include "io/event_loop.h"
 
 namespace remora {
@@ -49,6 +50,8 @@ class ConfigFile {
   void read_boolean(const std::string& key, bool& value);
   // An optional number that convert_seconds() accepts.
   void read_seconds(const std::string& key, Duration& value);
+  // An optional string for parse_cores().
+  void read_cores(const std::string& key, CoreSet& value);
 
   // Returns the first error, as "FILE:LINE: KEY: cause". A key that no call has read is an error,
   // and precedes a missing key, which it probably misspells.

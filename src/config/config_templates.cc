@@ -64,6 +64,8 @@ ConfigWriter make_node_config(const ClusterDirectory& directory, const fs::path&
   writer.add_size("capacity", host.capacity_bytes);
   writer.add_boolean("thin", host.is_thin);
   writer.add_path("socket_directory", host.socket_directory);
+  if (!host.reserved_cores.empty())
+    writer.add_string("reserved_cores", format_cores(host.reserved_cores));
   add_etcd_settings(writer, cluster);
   add_tls_files(writer, "", directory.get_tls_files(host.name));
   return writer;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 
+#include "base/core_set.h"
 #include "config/cluster_directory.h"
 #include "config/config.h"
 #include "config/config_writer.h"
@@ -18,6 +19,7 @@ struct HostSettings {
   uint64_t capacity_bytes = 0;  // Of each.
   bool is_thin = false;
   std::filesystem::path socket_directory;
+  CoreSet reserved_cores;
 };
 
 void add_tls_files(ConfigWriter& writer, const std::string& key_prefix, const TlsFiles& tls);

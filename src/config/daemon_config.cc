@@ -2,10 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
-#include <sched.h>
 #include <sys/un.h>
 
 #include "base/status_macros.h"
+#include "base/thread_cores.h"
 #include "config/addresses.h"
 #include "config/config_file.h"
 #include "config/sizes.h"
@@ -108,9 +108,7 @@ void read_host_aliases(ConfigFile& file, std::map<std::string, std::string>& hos
 }  // namespace
 
 int choose_io_thread_count(int device_count, int share_count) {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return std::clamp(CPU_COUNT(&cores) / share_count, 1,
+  return std::clamp(static_cast<int>(get_thread_cores().size()) / share_count, 1,
                     std::min(device_count + 4, kMaxIoThreadCount));
 }
 
@@ -135,12 +133,22 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   file.read_path("socket_directory", config.socket_directory, validate_socket_directory);
   file.read_size("copy_rate_min", kOptional, config.node.copy_rates.min_bytes_per_second);
   file.read_size("copy_rate_max", kOptional, config.node.copy_rates.max_bytes_per_second);
-  config.io_thread_count = choose_io_thread_count(static_cast<int>(directories.size()), 4);
+  file.read_cores("reserved_cores", config.reserved_cores);
+  const auto reserved_count = static_cast<int>(config.reserved_cores.size());
+  config.io_thread_count = reserved_count > 0
+                               ? reserved_count
+                               : choose_io_thread_count(static_cast<int>(directories.size()), 4);
   file.read_count("io_thread_count", kOptional, config.io_thread_count, kMaxIoThreadCount);
   file.read_size("map_cache", kOptional, config.store.map_cache_bytes);
   file.read_seconds("scrub_period_seconds", config.store.scrub_period);
   read_daemon_config(file, config.node.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
+  REMORA_RETURN_IF_ERROR(validate_reserved_cores(config.reserved_cores));
+  if (reserved_count > 0 && config.io_thread_count != reserved_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}: io_thread_count={} differs from the size of reserved_cores={}; omit it",
+                    path.string(), config.io_thread_count, format_cores(config.reserved_cores)));
+  }
   CopyRates& rates = config.node.copy_rates;
   if (rates.min_bytes_per_second > rates.max_bytes_per_second) {
     return absl::InvalidArgumentError(fmt::format("{}: copy_rate_min={} exceeds copy_rate_max={}",
@@ -170,6 +178,13 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
   read_daemon_config(file, config.placement.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
   return config;
+}
+
+absl::Status validate_reserved_cores(const CoreSet& cores) {
+  if (cores.size() <= kMaxIoThreadCount) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("reserved_cores={} has {} cores, expected at most {}", format_cores(cores),
+                  cores.size(), kMaxIoThreadCount));
 }
 
 absl::Status validate_capacity(uint64_t capacity_bytes) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/core_set.h"
 #include "config/config.h"
 #include "node/node.h"
 #include "placement/placement_service.h"
@@ -39,6 +40,7 @@ struct NodeConfig {
   std::vector<DeviceConfig> devices;
   std::string socket_directory;
   int io_thread_count = 0;
+  CoreSet reserved_cores;  // Empty, or one for each I/O thread.
 };
 
 inline constexpr int kMaxIoThreadCount = 64;
@@ -54,6 +56,7 @@ struct PlacementConfig {
 absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path);
 absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::path& path);
 
+absl::Status validate_reserved_cores(const CoreSet& cores);
 absl::Status validate_capacity(uint64_t capacity_bytes);
 // Fails if `directory` has no store yet, and too little free space for one and its block map.
 absl::Status check_store_fits(const std::filesystem::path& directory, uint64_t capacity_bytes);

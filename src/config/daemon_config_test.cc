@@ -146,6 +146,12 @@ TEST_F(ConfigTest, NamesTheLineAndTheExpectedForm) {
       {last_line, last_line + "scrub_period_seconds = \"7d\"", "expected an unquoted number"},
       {last_line, last_line + "scrub_period_seconds = nan", "expected seconds between"},
       {last_line, last_line + "scrub_period_seconds = 1e300", "expected seconds between"},
+      {last_line, last_line + "reserved_cores = 2", "reserved_cores: expected a quoted string"},
+      {last_line, last_line + "reserved_cores = '2-'",
+       "node.toml:11: reserved_cores: expected a list"},
+      {last_line, last_line + "reserved_cores = '0-64'", "has 65 cores, expected at most 64"},
+      {last_line, last_line + "reserved_cores = '2-3'\nio_thread_count = 3",
+       "io_thread_count=3 differs"},
       {last_line, last_line + "log_level = \"loud\"", "expected debug, info, warning or error"}};
   for (const auto& [original, replacement, error] : cases) {
     const auto config = load_node_text(absl::StrReplaceAll(kNodeConfig, {{original, replacement}}));

@@ -14,7 +14,7 @@ absl::StatusOr<std::unique_ptr<CommandRelay>> CommandRelay::start(
   std::error_code error;  // listen_unix() reports the failure.
   std::filesystem::create_directories(std::filesystem::path(config.socket_path).parent_path(),
                                       error);
-  REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create());
   auto self = std::make_unique<CommandRelay>(std::move(reactor));
   REMORA_ASSIGN_OR_RETURN(self->network_,
                           create_network(*self->reactor_, config.tls, std::move(revocations)));

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/status_macros.h"
+#include "base/thread_cores.h"
 #include "config/addresses.h"
 #include "daemon/file_data_directory.h"
 #include "tls/tls_context.h"
@@ -27,6 +28,7 @@ absl::Status check_credentials(const DaemonConfig& config, const PeerIdentity& e
 
 absl::Status check_node_files(const NodeConfig& config) {
   REMORA_RETURN_IF_ERROR(check_capacities(config));
+  REMORA_RETURN_IF_ERROR(check_reservable_cores(config.reserved_cores));
   return check_credentials(config.daemon, {config.node.host_name, PeerRole::kHost});
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "base/status_macros.h"
+#include "base/thread_cores.h"
 #include "base/thread_creation.h"
 #include "config/daemon_config.h"
 #include "daemon/command_relay.h"
@@ -76,8 +77,7 @@ class Daemon {
     spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
     spdlog::info("starting remora {} with pid {}", REMORA_VERSION, getpid());
 
-    REMORA_ASSIGN_OR_RETURN(auto reactor,
-                            Reactor::create({.poll_duration = {}, .name = thread_name}));
+    REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create({.name = thread_name}));
     auto daemon = std::make_unique<Daemon>(std::move(reactor), std::move(signals));
     const auto revocations = std::make_shared<RevocationList>();
     REMORA_ASSIGN_OR_RETURN(daemon->network_,
@@ -307,12 +307,17 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
   // A second daemon would otherwise count a boot, and take the attachments of the first.
   if (!is_planned_restart) REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
+  // Every later thread and process inherits this affinity.
+  const CoreSet initial_cores = get_thread_cores();
+  REMORA_RETURN_IF_ERROR(check_reservable_cores(config.reserved_cores));
+  REMORA_RETURN_IF_ERROR(exclude_thread_cores(config.reserved_cores));
   REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(config.node.host_name, config.daemon,
                                                             "control", /*is_reloadable=*/true));
   Reactor& reactor = daemon->get_reactor();
   std::filesystem::create_directories(config.socket_directory);
-  REMORA_ASSIGN_OR_RETURN(const auto threads, ReactorThreads::create(reactor, daemon->get_network(),
-                                                                     config.io_thread_count));
+  REMORA_ASSIGN_OR_RETURN(const auto threads,
+                          ReactorThreads::create(reactor, daemon->get_network(),
+                                                 config.io_thread_count, config.reserved_cores));
   // The callbacks of pending requests are destroyed on the reactors of `threads`.
   const absl::Cleanup disconnect_etcd = [&] { daemon->disconnect_etcd(); };
   const std::vector<Reactor*> io_reactors = threads->get_io_reactors();
@@ -378,6 +383,7 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   spdlog::info("stopped");
   if (daemon->must_exit()) return absl::OkStatus();
   flush_background_log();
+  set_thread_cores(initial_cores).IgnoreError();
   return execute_program(make_daemon_arguments("node", config_path), connections);
 }
 

@@ -52,7 +52,7 @@ class FileDataDirectoryTest : public testing::Test {
   }
 
   TemporaryDirectory parent;
-  std::unique_ptr<Reactor> reactor = Reactor::create({.poll_duration = 0ms}).value();
+  std::unique_ptr<Reactor> reactor = Reactor::create().value();
 };
 
 TEST_F(FileDataDirectoryTest, ReadsTheLabelOfTheLastReleaseAndItsOwn) {

@@ -1,23 +1,30 @@
 #include "daemon/reactor_threads.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
+#include "base/thread_cores.h"
 #include "network/tls_network.h"
 
 namespace remora {
 
-absl::StatusOr<std::unique_ptr<ReactorThreads>> ReactorThreads::create(Reactor& control,
-                                                                       Network& network,
-                                                                       size_t io_thread_count) {
+absl::StatusOr<std::unique_ptr<ReactorThreads>> ReactorThreads::create(
+    Reactor& control, Network& network, size_t io_thread_count, const CoreSet& reserved_cores) {
   std::unique_ptr<ReactorThreads> result(new ReactorThreads(control, network));
+  const SchedulingMode io_mode =
+      reserved_cores.empty() ? SchedulingMode::kSharedCore : SchedulingMode::kReservedCore;
+  auto next_core = reserved_cores.begin();
   for (size_t index = 0; index <= io_thread_count; ++index) {
-    const ReactorOptions options = index < io_thread_count
-                                       ? ReactorOptions{.name = fmt::format("io{}", index)}
-                                       : ReactorOptions{.poll_duration = {}, .name = "bulk"};
+    const ReactorOptions options =
+        index < io_thread_count
+            ? ReactorOptions{.scheduling_mode = io_mode, .name = fmt::format("io{}", index)}
+            : ReactorOptions{.name = "bulk"};
     REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create(options));
     auto shared_network = share_network(network, *reactor);
-    result->threads_.push_back({options.name, std::move(reactor), std::move(shared_network), {}});
+    const auto core =
+        next_core == reserved_cores.end() ? std::nullopt : std::optional(*next_core++);
+    result->threads_.push_back(
+        {options.name, std::move(reactor), std::move(shared_network), core, {}});
   }
   return result;
 }
@@ -52,7 +59,11 @@ void ReactorThreads::start_threads(const std::function<void(size_t)>& on_exit) {
     thread.thread =
         std::thread([&thread, on_exit, index, is_io_thread = index + 1 < threads_.size()] {
           pthread_setname_np(pthread_self(), thread.name.c_str());
-          if (is_io_thread) request_short_time_slice();
+          if (const auto status =
+                  thread.reserved_core ? pin_thread(*thread.reserved_core) : absl::OkStatus();
+              !status.ok()) {
+            spdlog::error("cannot pin {}: {}", thread.name, std::string(status.message()));
+          }
           thread.reactor->run();
           if (is_io_thread) on_exit(index);
         });

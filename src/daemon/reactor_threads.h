@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/core_set.h"
 #include "node/node_threads.h"
 #include "reactor/reactor.h"
 
@@ -10,9 +11,11 @@ namespace remora {
 // The bulk and I/O threads of a host daemon, whose main thread is the control thread.
 class ReactorThreads {
  public:
-  // `control` and `network` outlive the result.
+  // `control` and `network` outlive the result. `reserved_cores` is empty, or has one core for each
+  // I/O thread.
   static absl::StatusOr<std::unique_ptr<ReactorThreads>> create(Reactor& control, Network& network,
-                                                                size_t io_thread_count);
+                                                                size_t io_thread_count,
+                                                                const CoreSet& reserved_cores);
   // The threads have been stopped, and every object that used their reactors has been destroyed.
   ~ReactorThreads();
 
@@ -28,6 +31,7 @@ class ReactorThreads {
     std::string name;
     std::unique_ptr<Reactor> reactor;
     std::unique_ptr<Network> network;
+    std::optional<int> reserved_core;
     std::thread thread;
   };
 

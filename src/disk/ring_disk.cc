@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "base/deleted_file.h"
 #include "base/pending_syncs.h"
+#include "base/thread_cores.h"
 #include "base/types.h"
 #include "disk/file_disk.h"
 #include "os/durable_file.h"
@@ -44,6 +45,9 @@ absl::StatusOr<std::unique_ptr<Disk>> RingDisk::create(Reactor& reactor, FileDes
   const int result = io_uring_queue_init(kMaxOperationsInFlight, &ring,
                                          IORING_SETUP_COOP_TASKRUN | IORING_SETUP_SUBMIT_ALL);
   if (result < 0) return absl::ErrnoToStatus(-result, "cannot create an io_uring for " + path);
+  // The kernel's workers would otherwise use every core, the reserved ones included.
+  if (const cpu_set_t mask = make_affinity_mask(get_helper_cores()); CPU_COUNT(&mask) > 0)
+    io_uring_register_iowq_aff(&ring, sizeof mask, &mask);
   return std::unique_ptr<Disk>(
       new RingDisk(reactor, std::move(file), std::move(path), size_bytes, ring));
 }

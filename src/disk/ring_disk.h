@@ -91,7 +91,7 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   Timer submit_retry_timer_;
   Lifetime lifetime_;
   // Not io_uring's workers, which all rings of a thread share. Destroyed first: they use `slots_`.
-  WorkerPool workers_{"disk", /*max_thread_count=*/16};
+  WorkerPool workers_{"disk", /*max_thread_count=*/16, WorkerPool::Priority::kElevated};
 };
 
 }  // namespace remora

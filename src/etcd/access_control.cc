@@ -237,7 +237,7 @@ absl::Status edit_access(const std::vector<std::string>& endpoints, const TlsFil
           fmt::format("host name \"{}\" is reserved for a privileged etcd user", host));
     }
   }
-  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create());
   AccessEditor editor(*reactor, endpoints, administrator);
   editor.freeze_if_restored();
   edit(editor, identity.name);

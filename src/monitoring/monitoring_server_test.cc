@@ -56,7 +56,7 @@ class MonitoringServerTest : public ::testing::Test {
     reactor->run();
   }
 
-  std::unique_ptr<Reactor> reactor = Reactor::create({.poll_duration = 0ms}).value();
+  std::unique_ptr<Reactor> reactor = Reactor::create().value();
   std::unique_ptr<MonitoringServer> server = start_server().value();
   const int port = server->get_port();
 };
@@ -130,7 +130,7 @@ TEST_F(MonitoringServerTest, PortInUseIsAnError) {
 }
 
 TEST(ReactorBridgeTest, CloseEndsACallThatTheReactorNeverAnswers) {
-  const auto reactor = Reactor::create({.poll_duration = 0ms}).value();
+  const auto reactor = Reactor::create().value();
   ReactorBridge bridge(*reactor);
   ResultCallback<int> unanswered;
   auto result = std::async([&] {

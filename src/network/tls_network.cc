@@ -62,8 +62,7 @@ absl::StatusOr<std::unique_ptr<Network>> create_network(
     if (!stored_revocations.ok()) return stored_revocations.status();
     revocations = *std::move(stored_revocations);
   }
-  absl::StatusOr<std::unique_ptr<Reactor>> handshake_reactor =
-      Reactor::create({.poll_duration = Duration::zero()});
+  absl::StatusOr<std::unique_ptr<Reactor>> handshake_reactor = Reactor::create();
   if (!handshake_reactor.ok()) return handshake_reactor.status();
   return std::make_unique<TlsNetwork>(
       reactor, std::make_shared<HandshakeThread>(*std::move(handshake_reactor), *std::move(context),

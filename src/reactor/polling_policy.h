@@ -7,7 +7,7 @@
 namespace remora {
 
 // Decides whether a reactor without work polls or sleeps. Polling avoids the latency of a wake-up,
-// but only pays off while events are frequent and no other thread needs the core.
+// but only pays off while events are frequent.
 //
 // Each event earns poll_duration of polling. The credit accumulates, so that a thread with frequent
 // bursts stays awake between them.
@@ -16,7 +16,6 @@ class PollingPolicy {
   // The credit of this many events is never spent, so that sporadic ones start no polling.
   static constexpr int kBusyEventCount = 16;
   static constexpr int kMaxCreditedEventCount = 64;
-  static constexpr Duration kSuspensionDuration = 20ms;
 
   explicit PollingPolicy(Duration poll_duration) : poll_duration_(poll_duration) {}
 
@@ -25,18 +24,13 @@ class PollingPolicy {
                                 now + kMaxCreditedEventCount * poll_duration_);
   }
 
-  // For a thread that must share its core: one that wakes can preempt another, unlike one that
-  // yields.
-  void suspend_polling(Instant now) { suspension_end_time_ = now + kSuspensionDuration; }
-
   bool should_poll(Instant now) const {
-    return now + kBusyEventCount * poll_duration_ < credit_end_time_ && now >= suspension_end_time_;
+    return now + kBusyEventCount * poll_duration_ < credit_end_time_;
   }
 
  private:
   Duration poll_duration_;
   Instant credit_end_time_;
-  Instant suspension_end_time_;
 };
 
 }  // namespace remora

@@ -39,13 +39,5 @@ TEST_F(PollingPolicyTest, StopsPollingOnceEventsAreRare) {
   EXPECT_FALSE(policy.should_poll(now));
 }
 
-TEST_F(PollingPolicyTest, ResumesPollingAfterASuspension) {
-  record_events(100, 50us);
-  policy.suspend_polling(now);
-  EXPECT_FALSE(policy.should_poll(now));
-  record_events(PollingPolicy::kSuspensionDuration / 50us, 50us);
-  EXPECT_TRUE(policy.should_poll(now));
-}
-
 }  // namespace
 }  // namespace remora

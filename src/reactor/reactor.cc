@@ -10,14 +10,17 @@
 
 #include "base/buffer.h"
 #include "base/check.h"
+#include "base/thread_priority.h"
 #include "os/system_error.h"
 
 namespace remora {
 namespace {
 
 constexpr Duration kMaxSleepDuration = 1h;
-// Huge pages are worth their memory only to a reactor that has polled for this long.
-constexpr Duration kHugePagePollingDuration = 100ms;
+constexpr Duration kPollDuration = 500us;
+// Huge pages are worth their memory only to a reactor whose events have been frequent for this
+// long.
+constexpr Duration kHugePageBusyDuration = 100ms;
 // A shorter wait for events has found one without sleeping.
 constexpr Duration kMinSleepDuration = 3us;
 
@@ -28,16 +31,20 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& o
   if (!epoll.is_open()) return make_errno_status("cannot create an epoll instance");
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup.is_open()) return make_errno_status("cannot create an eventfd");
-  if (options.poll_duration > Duration::zero()) request_short_time_slice();
   return std::unique_ptr<Reactor>(new Reactor(options, std::move(epoll), std::move(wakeup)));
 }
 
 Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup)
     : epoll_(std::move(epoll)),
       wakeup_(std::move(wakeup)),
-      polling_policy_(options.poll_duration),
-      stall_detector_(*this, options.name, options.stall_threshold) {
-  control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN, &wakeup_);
+      scheduling_mode_(options.scheduling_mode),
+      polling_policy_(kPollDuration),
+      stall_detector_(*this, options.name, options.stall_threshold),
+      workers_("reactor-worker", /*max_thread_count=*/2,
+               scheduling_mode_ == SchedulingMode::kNormal ? WorkerPool::Priority::kNormal
+                                                           : WorkerPool::Priority::kElevated) {
+  // Each write is an edge, so the counter is never read.
+  control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN | EPOLLET, /*target=*/nullptr);
 }
 
 Reactor::~Reactor() { drop_callbacks(); }
@@ -55,8 +62,13 @@ bool Reactor::drop_callbacks() {
 }
 
 void Reactor::run() {
+  std::optional<ElevatedPriority> priority;
+  if (scheduling_mode_ == SchedulingMode::kSharedCore) priority.emplace();
   stall_detector_.start_run();
-  while (!is_stop_requested_.load(std::memory_order_acquire)) run_iteration();
+  while (!is_stop_requested_.load(std::memory_order_acquire)) {
+    run_iteration();
+    if (priority) priority->enforce_budget();
+  }
   is_stop_requested_ = false;
 }
 
@@ -137,15 +149,15 @@ void Reactor::run_iteration() {
 
 Duration Reactor::prepare_wait() {
   const Instant now = get_time();
-  if (polling_policy_.should_poll(now)) {
-    if (!core_monitor_.ensure_unshared_core(now)) polling_policy_.suspend_polling(now);
-    if (now - last_sleep_time_ > kHugePagePollingDuration) Buffer::use_huge_pages();
+  const bool is_busy =
+      scheduling_mode_ != SchedulingMode::kNormal && polling_policy_.should_poll(now);
+  if (!is_busy) last_idle_time_ = now;
+  if (now - last_idle_time_ > kHugePageBusyDuration) Buffer::use_huge_pages();
+  if (is_busy && scheduling_mode_ == SchedulingMode::kReservedCore) {
     // An iteration that handled events is followed by a check for more, without a yield.
     if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
     return Duration::zero();
   }
-  core_monitor_.discard_sample();
-  last_sleep_time_ = now;
   if (has_queued_callbacks()) return Duration::zero();
   const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
   return std::clamp(deadline, now, now + kMaxSleepDuration) - now;
@@ -187,11 +199,7 @@ void Reactor::dispatch_events(Duration timeout) {
   if (now - kMinSleepDuration > sleep_time) stall_detector_.record_sleep();
   if (!ready_events_.empty() || has_polled_event_) polling_policy_.record_event(now);
   for (const epoll_event& event : ready_events_) {
-    if (event.data.ptr == &wakeup_) {
-      eventfd_t wakeup_count = 0;
-      eventfd_read(wakeup_.get(), &wakeup_count);
-    } else if (event.data.ptr != nullptr) {
-      auto* handler = static_cast<DescriptorHandler*>(event.data.ptr);
+    if (auto* handler = static_cast<DescriptorHandler*>(event.data.ptr)) {
       const std::type_info& type = handler->get_type();
       handler->handle_events(event.events);
       stall_detector_.finish_handler(type);

@@ -13,17 +13,21 @@
 #include "base/worker_pool.h"
 #include "io/event_loop.h"
 #include "os/file_descriptor.h"
-#include "reactor/core_monitor.h"
 #include "reactor/polling_policy.h"
 #include "reactor/stall_detector.h"
 #include "reactor/timer_queue.h"
 
 namespace remora {
 
+// How a reactor's thread waits for events and gets its core. See journal/shared-cores.md.
+enum class SchedulingMode : uint8_t {
+  kNormal,        // It sleeps.
+  kSharedCore,    // It sleeps, and has an ElevatedPriority.
+  kReservedCore,  // It polls while events are frequent.
+};
+
 struct ReactorOptions {
-  // How long a busy reactor polls after its last event before it sleeps. Zero never polls.
-  // Otherwise the thread that creates the reactor also gets a short time slice.
-  Duration poll_duration = 500us;
+  SchedulingMode scheduling_mode = SchedulingMode::kNormal;
   // Labels the stalls in the log and in metrics. A reactor without a name reports none.
   std::string name;
   // An iteration whose handlers take longer is a stall.
@@ -70,6 +74,8 @@ class Reactor final : public EventLoop {
   // Drops the callbacks that have not run. Returns whether there were any: their destructors may
   // have posted to other reactors.
   bool drop_callbacks();
+  // The total duration of its handlers. Thread-safe.
+  Duration get_busy_duration() const { return stall_detector_.get_busy_duration(); }
 
   Instant get_time() override;
   WallTime get_wall_time() override { return std::chrono::system_clock::now(); }
@@ -112,11 +118,11 @@ class Reactor final : public EventLoop {
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
+  const SchedulingMode scheduling_mode_;
   PollingPolicy polling_policy_;
-  CoreMonitor core_monitor_;
   StallDetector stall_detector_;
   uint64_t iteration_count_ = 0;
-  Instant last_sleep_time_;  // The start of the last iteration that did not poll.
+  Instant last_idle_time_;  // The start of the last iteration at which events were infrequent.
   std::array<epoll_event, 64> event_storage_{};
   std::span<epoll_event> ready_events_;  // Those being dispatched.
   std::vector<Poller*> pollers_;         // A removed poller is null until the next iteration.
@@ -129,10 +135,10 @@ class Reactor final : public EventLoop {
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> has_posted_callbacks_ = false;
   std::atomic<bool> may_sleep_ = false;
-  std::mutex posted_mutex_;
+  PriorityMutex posted_mutex_;
   CallbackQueue posted_;
   // One for each remote copy of a write. Their tasks call post(), so they are destroyed first.
-  WorkerPool workers_{"reactor-worker", 2};
+  WorkerPool workers_;
 };
 
 }  // namespace remora

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <mutex>
 
-#include "reactor/core_monitor.h"
+#include "base/thread_priority.h"
 
 namespace remora {
 namespace {
@@ -64,6 +64,7 @@ void StallDetector::finish_handler(const std::type_info& handler) {
 
 void StallDetector::finish_iteration() {
   const Iteration iteration = std::exchange(iteration_, {});
+  busy_duration_.store(get_busy_duration() + iteration.duration, std::memory_order_relaxed);
   if (iteration.duration > threshold_) {
     report_stall(iteration);
   } else if (handler_start_time_ - usage_time_ > kUsageSampleInterval) {

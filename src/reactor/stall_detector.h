@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <string>
 #include <typeinfo>
 #include <vector>
@@ -40,6 +41,8 @@ class StallDetector {
   // Attributes the time since the previous call, or since skip_to(), to `handler`.
   void finish_handler(const std::type_info& handler);
   void finish_iteration();
+  // The total of all finished iterations. Thread-safe.
+  Duration get_busy_duration() const { return busy_duration_.load(std::memory_order_relaxed); }
 
  private:
   enum Cause : uint8_t { kCpu, kBlocked, kDescheduled, kCauseCount };
@@ -75,6 +78,7 @@ class StallDetector {
   const size_t first_totals_index_;
   Instant handler_start_time_;
   Iteration iteration_;
+  std::atomic<Duration> busy_duration_{};
   ThreadUsage usage_;
   Instant usage_time_;
   std::array<LoggedStall, kCauseCount> logged_stalls_;

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/thread_priority.h"
 #include "reactor/test_support.h"
 
 namespace remora {

@@ -127,7 +127,7 @@ ExportResults run_export_job(PlacementClient& client, const fs::path& cluster_di
                              const std::vector<backup::ExportTarget>& targets) {
   REMORA_ASSIGN_OR_RETURN(const auto config,
                           load_client_config(cluster_directory / kClientConfigName));
-  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create());
   REMORA_ASSIGN_OR_RETURN(const auto network, create_network(*reactor, config.tls));
   // `client` blocks, so its calls run between the runs of `reactor`.
   std::vector<std::pair<std::string, ResultCallback<proto::VolumeSources>>> lookups;

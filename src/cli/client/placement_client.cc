@@ -61,7 +61,7 @@ absl::StatusOr<PlacementClient> PlacementClient::create(
   REMORA_ASSIGN_OR_RETURN(client.config_,
                           load_client_config(cluster_directory / kClientConfigName));
   client.retry_period_ = retry_period;
-  REMORA_ASSIGN_OR_RETURN(client.reactor_, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(client.reactor_, Reactor::create());
   if (const std::string& path = client.config_.socket_path; !path.empty()) {
     auto open_stream = [&reactor = *client.reactor_, path] { return connect_unix(reactor, path); };
     client.endpoints_.push_back(

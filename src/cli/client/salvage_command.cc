@@ -220,7 +220,7 @@ CommandResult salvage_volume(PlacementClient& client,
 
   REMORA_ASSIGN_OR_RETURN(const auto config,
                           load_client_config(cluster_directory / kClientConfigName));
-  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create());
   REMORA_ASSIGN_OR_RETURN(const auto network, create_network(*reactor, config.tls));
   HostReplicaReader reader(*reactor, *network, sources);
   REMORA_ASSIGN_OR_RETURN(const auto survey, arguments.reads_lost_writes

@@ -35,15 +35,19 @@ absl::StatusOr<DevCluster> DevCluster::open(const std::filesystem::path& directo
   file.read_count("node_count", ConfigFile::Presence::kRequired, node_count);
   file.read_string("external_socket_directory", ConfigFile::Presence::kOptional,
                    external_socket_directory, validate_external_socket_directory);
+  CoreSet reserved_cores;
+  file.read_cores("reserved_cores", reserved_cores);
   REMORA_RETURN_IF_ERROR(file.finish());
-  return DevCluster(std::filesystem::canonical(directory), node_count, external_socket_directory);
+  return DevCluster(std::filesystem::canonical(directory), node_count, external_socket_directory,
+                    reserved_cores);
 }
 
 DevCluster::DevCluster(std::filesystem::path directory, int node_count,
-                       std::string external_socket_directory)
+                       std::string external_socket_directory, CoreSet reserved_cores)
     : ClusterDirectory(std::move(directory)),
       node_count_(node_count),
-      external_socket_directory_(std::move(external_socket_directory)) {}
+      external_socket_directory_(std::move(external_socket_directory)),
+      reserved_cores_(std::move(reserved_cores)) {}
 
 std::vector<std::string> DevCluster::get_host_names() const {
   std::vector<std::string> names;

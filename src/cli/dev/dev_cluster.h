@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/core_set.h"
 #include "cli/dev/launched_process.h"
 #include "config/cluster_directory.h"
 
@@ -24,12 +25,14 @@ class DevCluster : public ClusterDirectory {
   static absl::StatusOr<DevCluster> open(const std::filesystem::path& directory);
 
   // `directory` is canonical.
-  DevCluster(std::filesystem::path directory, int node_count,
-             std::string external_socket_directory);
+  DevCluster(std::filesystem::path directory, int node_count, std::string external_socket_directory,
+             CoreSet reserved_cores);
 
   // Holds the Unix sockets if their paths would be too long inside the cluster's directory.
   // Otherwise empty.
   const std::string& get_external_socket_directory() const { return external_socket_directory_; }
+  // Those of all hosts. Only the hosts' I/O threads run on them.
+  const CoreSet& get_reserved_cores() const { return reserved_cores_; }
 
   std::vector<std::string> get_host_names() const;
   // etcd, the placement service, then the hosts.
@@ -53,6 +56,7 @@ class DevCluster : public ClusterDirectory {
  private:
   int node_count_;
   std::string external_socket_directory_;
+  CoreSet reserved_cores_;
 };
 
 bool is_host_name(const std::string& process_name);

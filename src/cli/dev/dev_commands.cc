@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/status_macros.h"
+#include "base/thread_cores.h"
 #include "cli/dev/dev_supervisor.h"
 #include "cli/dev/status_page_check.h"
 #include "config/daemon_config.h"
@@ -132,6 +133,8 @@ CommandResult initialize_cluster(const fs::path& directory, const DevArguments& 
 }
 
 CommandResult start_cluster(const fs::path& directory, const DevArguments& arguments) {
+  REMORA_RETURN_IF_ERROR(
+      check_reservable_cores(arguments.options.reserved_cores.value_or(CoreSet())));
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, create_and_lock_directory(directory));
   REMORA_ASSIGN_OR_RETURN(const DevCluster cluster,
                           open_or_create_cluster(directory, arguments.options));

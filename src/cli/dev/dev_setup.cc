@@ -34,6 +34,31 @@ constexpr int kFirstPort = 17398;
 constexpr std::array kClientRoles{PeerRole::kAdministrator, PeerRole::kHypervisor,
                                   PeerRole::kReadOnly};
 
+absl::Status validate_core_options(const CoreSet& cores, int node_count,
+                                   std::optional<int> io_thread_count) {
+  const auto host_core_count = std::ssize(cores) / node_count;
+  if (host_core_count < 1 || host_core_count > kMaxIoThreadCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("--reserved-cores {}: expected 1 to {} cores for each of {} hosts",
+                    format_cores(cores), kMaxIoThreadCount, node_count));
+  }
+  if (io_thread_count && io_thread_count != host_core_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("--io-threads {} differs from each host's {} of --reserved-cores {}; omit it",
+                    *io_thread_count, host_core_count, format_cores(cores)));
+  }
+  return absl::OkStatus();
+}
+
+// The cores that remain after an even division stay unused.
+CoreSet select_host_cores(const DevCluster& cluster, const std::string& name) {
+  const std::vector<std::string> hosts = cluster.get_host_names();
+  const auto count = std::ssize(cluster.get_reserved_cores()) / std::ssize(hosts);
+  const auto first = std::next(cluster.get_reserved_cores().begin(),
+                               count * (std::ranges::find(hosts, name) - hosts.begin()));
+  return {first, std::next(first, count)};
+}
+
 absl::Status validate_options(const DevOptions& options) {
   if (!options.node_count) return absl::InvalidArgumentError("a new cluster requires --nodes N");
   if (*options.node_count < kCopyCount) {
@@ -56,6 +81,10 @@ absl::Status validate_options(const DevOptions& options) {
   if (const int count = options.device_count.value_or(1); count < 1 || count > kMaxDeviceCount) {
     return absl::InvalidArgumentError(
         fmt::format("--devices {}: expected 1 to {}", count, kMaxDeviceCount));
+  }
+  if (options.reserved_cores) {
+    REMORA_RETURN_IF_ERROR(validate_core_options(*options.reserved_cores, *options.node_count,
+                                                 options.io_thread_count));
   }
   if (options.is_preallocated && !options.capacity_bytes) {
     return absl::InvalidArgumentError(
@@ -180,7 +209,8 @@ absl::Status create_host_config(const DevCluster& cluster, const ClusterConfig& 
                             cluster.get_data_directory(name), options.device_count.value_or(1)),
                         .capacity_bytes = options.capacity_bytes.value_or(kDefaultCapacityBytes),
                         .is_thin = !options.is_preallocated,
-                        .socket_directory = get_socket_directory(cluster, name)});
+                        .socket_directory = get_socket_directory(cluster, name),
+                        .reserved_cores = select_host_cores(cluster, name)});
   if (options.copy_bytes_per_second) {
     writer.add_size("copy_rate_min", *options.copy_bytes_per_second);
     writer.add_size("copy_rate_max", *options.copy_bytes_per_second);
@@ -189,9 +219,11 @@ absl::Status create_host_config(const DevCluster& cluster, const ClusterConfig& 
     const uint64_t default_rate = NodeOptions().copy_rates.min_bytes_per_second;
     writer.add_size("copy_rate_min", default_rate * kMaxFullRateHostCount / host_count);
   }
-  writer.add_count("io_thread_count", options.io_thread_count.value_or(choose_io_thread_count(
-                                          options.device_count.value_or(1),
-                                          static_cast<int>(cluster.get_host_names().size()))));
+  if (!options.reserved_cores) {
+    writer.add_count("io_thread_count", options.io_thread_count.value_or(choose_io_thread_count(
+                                            options.device_count.value_or(1),
+                                            static_cast<int>(cluster.get_host_names().size()))));
+  }
   if (options.scrub_period) writer.add_seconds("scrub_period_seconds", *options.scrub_period);
   return writer.create_file();
 }
@@ -215,6 +247,10 @@ absl::Status create_manifest(const DevCluster& cluster) {
   if (const auto& directory = cluster.get_external_socket_directory(); !directory.empty()) {
     manifest += fmt::format("external_socket_directory = \"{}\"\n", directory);
   }
+  if (!cluster.get_reserved_cores().empty()) {
+    manifest +=
+        fmt::format("reserved_cores = \"{}\"\n", format_cores(cluster.get_reserved_cores()));
+  }
   return create_file(cluster.get_directory() / DevCluster::kManifestName, manifest);
 }
 
@@ -226,7 +262,8 @@ absl::StatusOr<DevCluster> create_dev_cluster(const fs::path& directory,
   REMORA_RETURN_IF_ERROR(check_directory_is_empty(directory, "a dev cluster"));
   const fs::path canonical_directory = fs::canonical(directory);
   DevCluster cluster(canonical_directory, *options.node_count,
-                     choose_external_socket_directory(canonical_directory, *options.node_count));
+                     choose_external_socket_directory(canonical_directory, *options.node_count),
+                     options.reserved_cores.value_or(CoreSet()));
   REMORA_ASSIGN_OR_RETURN(const AddressMap addresses, choose_addresses(cluster, options));
 
   fs::permissions(directory, fs::perms::owner_all);
@@ -249,6 +286,12 @@ absl::Status check_dev_options(const DevCluster& cluster, const DevOptions& opti
     return absl::FailedPreconditionError(
         fmt::format("--nodes {}: the existing cluster in {} has {} hosts", *options.node_count,
                     cluster.get_directory().string(), hosts.size()));
+  }
+  if (options.reserved_cores && options.reserved_cores != cluster.get_reserved_cores()) {
+    return absl::FailedPreconditionError(
+        fmt::format("--reserved-cores {}: the existing cluster in {} reserves '{}'",
+                    format_cores(*options.reserved_cores), cluster.get_directory().string(),
+                    format_cores(cluster.get_reserved_cores())));
   }
   absl::Status status;
   const auto compare_option = [&](const char* option, const auto& given, const auto& configured,

@@ -14,6 +14,7 @@ struct DevOptions {
   std::optional<int> node_count;
   std::optional<int> device_count;
   std::optional<int> io_thread_count;
+  std::optional<CoreSet> reserved_cores;  // Of all hosts.
   std::optional<uint64_t> capacity_bytes;
   bool is_preallocated = false;
   std::optional<uint64_t> copy_bytes_per_second;

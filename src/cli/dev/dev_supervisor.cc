@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/status_macros.h"
+#include "base/thread_cores.h"
 #include "cli/client/placement_client.h"
 #include "cli/setup/authority_directory.h"
 #include "os/disk_completion_core.h"
@@ -35,6 +36,7 @@ absl::StatusOr<LaunchedProcess> launch_process(const DevCluster& cluster, const 
                         .log_path = cluster.get_log_path(name),
                         .notification_name = get_notification_name(name),
                         .inherited_descriptor = std::move(stored)};
+  REMORA_RETURN_IF_ERROR(exclude_thread_cores(cluster.get_reserved_cores()));
   if (name == kEtcdName) {
     avoid_disk_completion_core();  // The daemons do this themselves.
     options.arguments = {"etcd", "--config-file", cluster.get_config_path(name)};

@@ -71,7 +71,7 @@ absl::StatusOr<FileDescriptor> lock_state(const fs::path& state_path) {
 
 CommandResult run_cycle(const ClientConfig& config, const HostArguments& arguments,
                         PatchState initial_state, const fs::path& state_path) {
-  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = {}}));
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create());
   REMORA_ASSIGN_OR_RETURN(const auto network, create_network(*reactor, config.tls));
   LeaderClient client(*reactor, *network, config.placement_endpoints);
   HookEnvironment environment(*reactor, arguments.hook, state_path);

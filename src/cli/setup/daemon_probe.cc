@@ -98,7 +98,7 @@ struct ProbeResults {
 absl::StatusOr<ProbeResults> probe_daemons(const AuthorityDirectory& authority,
                                            const TlsFiles& client,
                                            const std::vector<std::string>& refused_key_ids) {
-  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create());
   REMORA_ASSIGN_OR_RETURN(const NamesByAddress daemons, list_daemons(*reactor, authority));
   const auto revocations = std::make_shared<RevocationList>();
   for (const std::string& key_id : refused_key_ids) revocations->revoke_key(key_id);

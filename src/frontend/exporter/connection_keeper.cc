@@ -95,7 +95,7 @@ absl::Status keep_connections(const std::string& socket_directory) {
   }
   REMORA_ASSIGN_OR_RETURN(const auto store, ConnectionStore::open(descriptors[0]));
   REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, duplicate_descriptor(*descriptors[1]));
-  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create());
   ConnectionKeeper keeper(*reactor, socket_directory, *store, number);
   // Without an address, the listener does not delete the path, which a newer keeper may have.
   const SocketListener listener(

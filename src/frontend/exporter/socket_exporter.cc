@@ -37,7 +37,7 @@ absl::Status SocketExporter::load_connections() {
     }
   }
   if (records.empty()) return absl::OkStatus();
-  REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create({.poll_duration = Duration::zero()}));
+  REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create());
   standby_ =
       std::make_unique<StandbyThread>(std::move(reactor), socket_directory_, std::move(records));
   return absl::OkStatus();

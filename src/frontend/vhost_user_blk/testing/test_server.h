@@ -32,7 +32,7 @@ struct TestServer {
     }
   }
 
-  std::unique_ptr<Reactor> reactor = Reactor::create({.poll_duration = Duration::zero()}).value();
+  std::unique_ptr<Reactor> reactor = Reactor::create().value();
   MemoryDevice device;
   ExportContext context{"db", device, [this] {
                           reactor->defer([this] {

@@ -1,0 +1,19 @@
+// Sets of cores, in the list format of cpuset(7).
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sched.h>
+
+#include <set>
+#include <string>
+
+namespace remora {
+
+using CoreSet = std::set<int>;
+
+// Parses a non-empty list such as "2-5,8".
+absl::StatusOr<CoreSet> parse_cores(const std::string& text);
+std::string format_cores(const CoreSet& cores);
+cpu_set_t make_affinity_mask(const CoreSet& cores);
+
+}  // namespace remora

@@ -1,0 +1,68 @@
+#include "base/thread_priority.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <utility>
+
+namespace remora {
+namespace {
+
+using std::chrono::nanoseconds;
+
+constexpr nanoseconds kSampleInterval = std::chrono::milliseconds(4);
+constexpr nanoseconds kShortTimeSlice = std::chrono::microseconds(100);  // The kernel's minimum.
+
+// struct sched_attr of sched_setattr(2), which glibc 2.36 does not declare.
+struct SchedulingAttributes {
+  uint32_t size = sizeof(SchedulingAttributes);
+  uint32_t policy = SCHED_OTHER;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  uint64_t runtime_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
+
+constexpr SchedulingAttributes kRealTime{.policy = SCHED_RR, .priority = 1};
+constexpr SchedulingAttributes kShortSlice{.runtime_ns = kShortTimeSlice.count()};
+
+bool try_set_attributes(SchedulingAttributes attributes) {
+  attributes.nice = getpriority(PRIO_PROCESS, 0);
+  return syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
+}
+
+}  // namespace
+
+nanoseconds get_processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + nanoseconds(time.tv_nsec);
+}
+
+void reset_thread_priority() {
+  const int policy = sched_getscheduler(0);
+  if (policy == SCHED_RR || policy == SCHED_OTHER) try_set_attributes({});
+}
+
+ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attributes(kRealTime)) {
+  if (!is_real_time_permitted_) try_set_attributes(kShortSlice);
+}
+
+void ElevatedPriority::enforce_budget() {
+  if (!is_real_time_permitted_) return;
+  const auto now = std::chrono::steady_clock::now();
+  if (now - sample_time_ < kSampleInterval) return;
+  const nanoseconds processor_time = get_processor_time();
+  const bool was_exhausted = budget_.is_exhausted();
+  budget_.record_usage(now - std::exchange(sample_time_, now),
+                       processor_time - std::exchange(sampled_processor_time_, processor_time));
+  if (budget_.is_exhausted() != was_exhausted)
+    try_set_attributes(was_exhausted ? kRealTime : kShortSlice);
+}
+
+}  // namespace remora

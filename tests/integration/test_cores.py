@@ -1,0 +1,99 @@
+"""Which cores and which scheduling policy the daemons' threads get. See docs/cores.md."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import MIB, Cluster, CommandError, run_cluster
+from tests.support.guest import create_filled_guest
+from tests.support.waiting import wait_until
+
+CORES = sorted(os.sched_getaffinity(0))
+
+requires_four_cores = pytest.mark.skipif(len(CORES) < 4, reason="three hosts reserve a core each")
+
+
+def format_cores(cores):
+    return ",".join(map(str, cores))
+
+
+def list_threads(pid):
+    """Returns each thread's name, policy and affinity."""
+    threads = []
+    for directory in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            threads.append(((directory / "comm").read_text().strip(),
+                            os.sched_getscheduler(int(directory.name)),
+                            os.sched_getaffinity(int(directory.name))))
+    return threads
+
+
+def list_threads_on_cores(cluster, cores):
+    return sorted((process_name, *thread)
+                  for process_name, process in cluster.get_processes().items()
+                  for thread in list_threads(process["pid"]) if thread[2] & set(cores))
+
+
+def replace_reserved_cores(cluster, host, text):
+    path = cluster.directory / "config" / f"{host}.toml"
+    lines = [line for line in path.read_text().splitlines() if "reserved_cores" not in line]
+    path.write_text("\n".join([*lines, f'reserved_cores = "{text}"' if text else ""]))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="real-time priority requires CAP_SYS_NICE")
+@pytest.mark.parametrize("user, io_policy", [(None, os.SCHED_RR), ("nobody", os.SCHED_OTHER)])
+def test_io_threads_have_real_time_priority_if_it_is_permitted(user, io_policy):
+    with run_cluster("--nodes 3 --io-threads 2", user) as cluster:
+        create_filled_guest(cluster).check_range(0, MIB)
+        pid = cluster.get_processes()["host0"]["pid"]
+
+        def get_policies(*prefixes):
+            return {policy for name, policy, _ in list_threads(pid) if name.startswith(prefixes)}
+
+        wait_until(lambda: get_policies("io0", "io1") == {io_policy}, description="the policy")
+        assert get_policies("remorad", "bulk", "rocksdb", "log-writer") == {os.SCHED_OTHER}
+
+
+@requires_four_cores
+def test_only_io_threads_run_on_reserved_cores():
+    reserved_cores = CORES[-3:]
+    with run_cluster(f"--nodes 3 --reserved-cores {format_cores(reserved_cores)}") as cluster:
+        guest = create_filled_guest(cluster)
+        cluster.reload("host0")
+        cluster.restart("host1")
+        guest.check_range(0, MIB)
+        expected = [(f"host{index}", "io0", os.SCHED_OTHER, {core})
+                    for index, core in enumerate(reserved_cores)]
+        wait_until(lambda: list_threads_on_cores(cluster, reserved_cores),
+                   lambda threads: threads == expected, "new threads to set their affinity")
+
+
+@requires_four_cores
+@pytest.mark.cluster(nodes=3, io_threads=1)
+def test_reload_reserves_and_releases_cores(cluster):
+    pid = cluster.get_processes()["host0"]["pid"]
+    core = max(os.sched_getaffinity(pid))
+    replace_reserved_cores(cluster, "host0", "1023")
+    with pytest.raises(CommandError, match="core 1023 does not exist"):
+        cluster.run(f"node --check --config {cluster.directory}/config/host0.toml")
+    replace_reserved_cores(cluster, "host0", str(core))
+    cluster.reload("host0")
+    assert core not in os.sched_getaffinity(pid)
+    replace_reserved_cores(cluster, "host0", "")
+    cluster.reload("host0")
+    assert core in os.sched_getaffinity(pid)
+
+
+@requires_four_cores
+@pytest.mark.parametrize("options, expected_message", [
+    ("3-", "expected a list of cores"),
+    ("1021-1023", "core 1021 does not exist"),
+    (format_cores(CORES), "no core would remain"),
+    (format_cores(CORES[:2]), "1 to 64 cores for each of 3 hosts"),
+    (format_cores(CORES[:3]) + " --io-threads 2", "--io-threads 2 differs")])
+def test_dev_up_rejects_invalid_reserved_cores(tmp_path, options, expected_message):
+    with pytest.raises(CommandError, match=expected_message):
+        Cluster(tmp_path).run(f"dev up --nodes 3 --reserved-cores {options}")
+    assert not list(tmp_path.iterdir())
