@@ -149,6 +149,13 @@ groups:
         annotations:
           summary: All copies but repairs are paused.
           runbook: docs/monitoring.md#remoracopyingpaused
+      - alert: RemoraCoreWait
+        expr: max by (host) (remora_cluster_host_condition{code="core_wait"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: An I/O thread of {{ $labels.host }} waits for a core.
+          runbook: docs/monitoring.md#remoracorewait
       - alert: RemoraNoLeader
         expr: absent(remora_placement_leader == 1)
         for: 1m

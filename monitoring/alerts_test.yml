@@ -261,6 +261,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'remora_cluster_host_condition{code="core_wait",host="h"}', values: 0 1x15}
+    alert_rule_test:
+      - {alertname: RemoraCoreWait, eval_time: 15m}
+      - alertname: RemoraCoreWait
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h}
+            exp_annotations:
+              summary: "An I/O thread of h waits for a core."
+              runbook: docs/monitoring.md#remoracorewait
+
+  - interval: 1m
+    input_series:
       - {series: 'remora_placement_leader{instance="a"}', values: 1 1 1 stale}
       - {series: 'remora_placement_leader{instance="b"}', values: 0x5}
     alert_rule_test:

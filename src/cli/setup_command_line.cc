@@ -213,6 +213,8 @@ void add_host_options(CLI::App& command, JoinArguments& arguments) {
       ->required();
   command.add_flag("--thin", arguments.host.is_thin,
                    "Allocate the capacity on use, which is slower");
+  add_parsed_option(command, "--reserved-cores", "LIST", arguments.host.reserved_cores, parse_cores,
+                    "Cores for the I/O threads alone, such as 2-4 (default: shared with guests)");
   command
       .add_option("--runtime-directory", arguments.runtime_directory,
                   "Holds the sockets (default /run/remora)")

@@ -10,9 +10,11 @@
 #include "base/status_macros.h"
 #include "base/thread_cores.h"
 #include "base/thread_creation.h"
+#include "base/thread_priority.h"
 #include "config/daemon_config.h"
 #include "daemon/command_relay.h"
 #include "daemon/config_check.h"
+#include "daemon/core_wait_monitor.h"
 #include "daemon/daemon_monitoring.h"
 #include "daemon/device_probe.h"
 #include "daemon/file_data_directory.h"
@@ -326,6 +328,9 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   std::ranges::transform(directories, directory_pointers.begin(),
                          [](const auto& directory) { return directory.get(); });
   NodeOptions options = config.node;
+  CoreWaitMonitor core_wait_monitor(read_loop_thread_usages, config.reserved_cores,
+                                    ElevatedPriority().is_real_time_permitted());
+  options.poll_core_wait = [&] { return core_wait_monitor.poll_core_wait(reactor.get_time()); };
   REMORA_ASSIGN_OR_RETURN(const ProcessLock process_lock,
                           lock_socket_directory(config, reactor.draw_random(), options));
   auto [suspended, store_handle] = receive_connections(connections);

@@ -8,6 +8,7 @@
 #include "base/status_macros.h"
 #include "config/addresses.h"
 #include "os/background_log.h"
+#include "reactor/loop_threads.h"
 #include "reactor/stall_detector.h"
 #include "tls/certificates.h"
 
@@ -46,6 +47,12 @@ void add_process_metrics(MetricSet& metrics, const std::set<std::string>& certif
                         totals.stall_count, labels);
     metrics.add_counter("event_loop_stall_seconds_total", "The duration of those iterations.",
                         remora::convert_to_seconds(totals.duration), labels);
+  }
+  for (const auto& [name, usage] : read_loop_thread_usages()) {
+    metrics.add_counter("event_loop_cpu_seconds_total", "The CPU time of the loop's thread.",
+                        remora::convert_to_seconds(usage.running_time), {{"thread", name}});
+    metrics.add_counter("event_loop_core_wait_seconds_total", "Its time on a run queue.",
+                        remora::convert_to_seconds(usage.waiting_time), {{"thread", name}});
   }
   for (const std::string& path : certificate_paths) {
     const auto expiry = read_certificate_expiry(path).value_or(std::chrono::sys_seconds());

@@ -8,8 +8,12 @@
 namespace remora {
 
 HostReporter::HostReporter(const HostContext& host, const StoreSet& stores, WorkerSet& workers,
-                           rpc::Server& server)
-    : host_(host), stores_(stores), workers_(workers), last_parts_(workers.get_count()) {
+                           rpc::Server& server, const std::function<std::string()>& poll_core_wait)
+    : host_(host),
+      stores_(stores),
+      workers_(workers),
+      poll_core_wait_(poll_core_wait),
+      last_parts_(workers.get_count()) {
   server.add_handler(rpc::kGetHostReport, [this](const auto& request, rpc::Responder responder) {
     send_report(request.known_digest(), std::move(responder));
   });
@@ -60,6 +64,7 @@ proto::HostReport HostReporter::join_reports(std::vector<std::optional<proto::Ho
   report.set_uptime_ms((host_.loop.get_time() - start_time_) / 1ms);
   *report.mutable_time() = get_host_time(host_);
   report.set_etcd_failure(etcd_monitor_.poll_failure());
+  if (poll_core_wait_) report.set_core_wait(poll_core_wait_());
   std::vector<proto::StoreReport> stores = stores_.make_reports();
   for (proto::StoreReport& store : stores) {
     const auto index = workers_.find_worker(rpc::Route::to_store(StoreId(store.id())));

@@ -13,7 +13,7 @@ class HostReporter {
   // Answers kGetHostReport, kLimitStoreCopies and the monitoring methods on `server`. The arguments
   // outlive this object.
   HostReporter(const HostContext& host, const StoreSet& stores, WorkerSet& workers,
-               rpc::Server& server);
+               rpc::Server& server, const std::function<std::string()>& poll_core_wait);
 
   // Fails if a thread does not answer, because the counters would then seem to have been reset.
   void collect_statistics(ResultCallback<proto::HostStatistics> done);
@@ -29,6 +29,7 @@ class HostReporter {
   const Instant start_time_ = host_.loop.get_time();
   const StoreSet& stores_;
   WorkerSet& workers_;
+  const std::function<std::string()>& poll_core_wait_;
   std::vector<proto::HostReport> last_parts_;  // By worker.
   EtcdMonitor etcd_monitor_{host_.loop, host_.key_values};
   Lifetime lifetime_;

@@ -51,7 +51,7 @@ struct Node::Services {
         router(node.loop_, workers, bulk_relay, server),
         tombstones(host, workers,
                    [&node](ReplicaId id) { node.stores_.get_writer().delete_tombstone(id); }),
-        reporter(host, node.stores_, workers, server) {
+        reporter(host, node.stores_, workers, server, node.options_.poll_core_wait) {
     host.renew_store_label = std::bind_front(&StoreSet::renew_label, &node.stores_);
     workers.update_stores(node.stores_.get_stores());
     node.recovery_.add_handler(server, &workers);

@@ -26,6 +26,8 @@ struct NodeOptions {
   // Empty, or one element for each data directory, in memory that outlives the process: each is
   // zero, or exactly as the previous daemon left it. See RestartEvidence.
   std::span<StoreWatermark> acknowledged_watermarks{};
+  // Optional. Returns HostReport.core_wait.
+  std::function<std::string()> poll_core_wait{};
 };
 
 // One host: its replicas, its attachments and their RPC services. The daemon and the simulator run

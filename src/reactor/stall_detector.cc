@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/thread_priority.h"
+#include "reactor/loop_threads.h"
 
 namespace remora {
 namespace {
@@ -48,6 +49,7 @@ StallDetector::StallDetector(EventLoop& loop, const std::string& thread_name, Du
       first_totals_index_(thread_name.empty() ? 0 : register_thread_name(thread_name)) {}
 
 void StallDetector::start_run() {
+  if (!thread_name_.empty()) register_loop_thread(thread_name_);
   skip_to(loop_.get_time());
   sample_usage();
 }

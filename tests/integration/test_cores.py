@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from tests.support.cluster import MIB, Cluster, CommandError, run_cluster
+from tests.support.deployment import create_deployment, start_cluster
 from tests.support.guest import create_filled_guest
 from tests.support.waiting import wait_until
 
@@ -97,3 +99,38 @@ def test_dev_up_rejects_invalid_reserved_cores(tmp_path, options, expected_messa
     with pytest.raises(CommandError, match=expected_message):
         Cluster(tmp_path).run(f"dev up --nodes 3 --reserved-cores {options}")
     assert not list(tmp_path.iterdir())
+
+
+@requires_four_cores
+def test_join_reserves_cores_and_names_those_for_guests():
+    with create_deployment() as deployment:
+        start_cluster(deployment)
+        machine = deployment.get_machine("host3")
+        command = (f"join host {deployment.issue('host host3')} --user {deployment.host_user} "
+                   f"{deployment.get_host_options('host3')} --reserved-cores")
+        with pytest.raises(CommandError, match="core 1023 does not exist"):
+            machine.run(f"{command} 1023")
+        result = machine.run(f"{command} {CORES[1]}")
+        guest_ranges = [part.split("-") for part in result["guest_cores"].split(",")]
+        assert [core for core in CORES if not any(
+            int(bounds[0]) <= core <= int(bounds[-1]) for bounds in guest_ranges)] == [CORES[1]]
+        assert f'reserved_cores = "{CORES[1]}"' in Path(result["config_path"]).read_text()
+
+
+@requires_four_cores
+def test_status_reports_a_thread_that_shares_its_reserved_core():
+    with run_cluster(f"--nodes 3 --reserved-cores {format_cores(CORES[:3])}") as cluster:
+        guest = create_filled_guest(cluster)
+
+        def read_and_list_messages():
+            for _ in range(1000):
+                guest.check_range(0, 4096)
+            return [condition["message"] for condition in cluster.run("status")["conditions"]
+                    if (condition["code"], condition["subject"]) == ("core_wait", "host host0")]
+
+        with subprocess.Popen(["taskset", "-c", str(CORES[0]), "sha1sum", "/dev/zero"]) as process:
+            try:
+                (message,) = wait_until(read_and_list_messages, description="`core_wait`")
+            finally:
+                process.kill()
+        assert "io0 waited" in message and f"reserved_cores={CORES[0]}" in message

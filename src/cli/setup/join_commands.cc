@@ -11,11 +11,14 @@
 #include <set>
 
 #include "base/status_macros.h"
+#include "base/thread_cores.h"
 #include "cli/setup/etcd_crl.h"
+#include "config/addresses.h"
 #include "config/daemon_config.h"
 #include "network/sockets.h"
 #include "os/files.h"
 #include "os/system_error.h"
+#include "os/topology.h"
 #include "os/users.h"
 #include "tls/authority.h"
 
@@ -183,6 +186,29 @@ CommandResult finish_daemon_join(const Join& join, const JoinArguments& argument
   return finish_join(join, add_header(writer, join.config_path), unit);
 }
 
+void warn_about_remote_cores(const HostSettings& host) {
+  std::vector<fs::path> devices{find_network_device(get_address_host(host.listen_address))};
+  for (const fs::path& path : host.data_directories)
+    devices.push_back(find_disk_device(exists(path / kStoreLogName) ? path / kStoreLogName : path));
+  const CoreSet local_cores = find_local_cores(devices);
+  if (local_cores.empty() || std::ranges::includes(local_cores, host.reserved_cores)) return;
+  print_diagnostic(
+      fmt::format("remora: warning: --reserved-cores {}: the NUMA nodes of the devices and of the "
+                  "network interface have cores {}",
+                  format_cores(host.reserved_cores), format_cores(local_cores)));
+}
+
+// libvirt runs every guest in machine.slice.
+void add_guest_core_command(const CoreSet& reserved_cores, Output& output) {
+  CoreSet guest_cores = read_online_cores();
+  for (const int core : reserved_cores) guest_cores.erase(core);
+  output.json["guest_cores"] = format_cores(guest_cores);
+  output.text += fmt::format(
+      "Keep guests off the reserved cores with: systemctl set-property machine.slice "
+      "AllowedCPUs={}\n",
+      format_cores(guest_cores));
+}
+
 }  // namespace
 
 absl::Status check_credentials_target(const ClusterDirectory& source,
@@ -259,6 +285,8 @@ CommandResult join_host(const fs::path& directory, const JoinArguments& argument
   host.listen_address = arguments.address;
   host.socket_directory = runtime_directory / "guests";
   REMORA_RETURN_IF_ERROR(validate_capacity(host.capacity_bytes));
+  REMORA_RETURN_IF_ERROR(validate_reserved_cores(host.reserved_cores));
+  REMORA_RETURN_IF_ERROR(check_reservable_cores(host.reserved_cores));
   REMORA_RETURN_IF_ERROR(validate_socket_directory(host.socket_directory));
   for (fs::path& path : host.data_directories) path = fs::absolute(path);
   REMORA_RETURN_IF_ERROR(create_store_directories(join, host));
@@ -272,7 +300,12 @@ CommandResult join_host(const fs::path& directory, const JoinArguments& argument
       replace_file(client_path, add_header(client, client_path), kPublicFileMode));
   ConfigWriter node = make_node_config(join.target, join.config_path, join.config, host);
   node.add_paths("relayed_clients", {client_path});
-  return finish_daemon_join(join, arguments, node, "remora-node");
+  CommandResult result = finish_daemon_join(join, arguments, node, "remora-node");
+  if (result.ok() && !host.reserved_cores.empty()) {
+    warn_about_remote_cores(host);
+    add_guest_core_command(host.reserved_cores, *result);
+  }
+  return result;
 }
 
 }  // namespace remora::cli

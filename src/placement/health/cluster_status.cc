@@ -173,7 +173,10 @@ proto::ClusterStatus summarize_cluster(Context context, const Reconciler& reconc
   for (const std::string& name : context.monitor.list_hosts()) {
     add_host(context, reconciler, context.hosts.get_host(name), status);
     add_blocked_requests(context, reconciler, name, status);
-    const std::string& failure = context.monitor.get_reported_state(name).get_etcd_failure();
+    const ReportedState& reported = context.monitor.get_reported_state(name);
+    if (!reported.get_core_wait().empty())
+      add_condition(status, kCoreWait, reported.get_core_wait()).set_host(name);
+    const std::string& failure = reported.get_etcd_failure();
     if (failure.empty() || !etcd_status.ok()) continue;
     add_condition(status, kHostWithoutEtcd,
                   "it cannot use etcd, so it can attach no volume, and its guests would wait after "

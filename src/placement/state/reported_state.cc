@@ -8,6 +8,7 @@ namespace remora::placement {
 void ReportedState::apply_report(proto::HostReport& report, ChangeCallback& on_change) {
   stores_ = report.stores();
   etcd_failure_ = report.etcd_failure();
+  core_wait_ = report.core_wait();
   blocked_volumes_.clear();
   for (const uint64_t id : report.blocked_volume_ids()) blocked_volumes_.emplace(id);
   retained_replicas_.assign(report.retained_replicas().begin(), report.retained_replicas().end());

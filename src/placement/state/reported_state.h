@@ -34,6 +34,7 @@ class ReportedState {
   bool is_suspect(VolumeId volume) const { return suspect_volumes_.contains(volume); }
   const std::set<VolumeId>& get_blocked_volumes() const { return blocked_volumes_; }
   const std::string& get_etcd_failure() const { return etcd_failure_; }
+  const std::string& get_core_wait() const { return core_wait_; }
 
  private:
   struct OwnedVolume {
@@ -49,6 +50,7 @@ class ReportedState {
   std::set<VolumeId> suspect_volumes_;
   std::set<VolumeId> blocked_volumes_;
   std::string etcd_failure_;
+  std::string core_wait_;
   std::vector<proto::RetainedReplica> retained_replicas_;
 };
 

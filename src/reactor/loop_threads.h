@@ -1,0 +1,23 @@
+// The scheduler's statistics of the threads that run named event loops. Thread-safe.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "io/event_loop.h"
+
+namespace remora {
+
+// Totals since the thread started.
+struct LoopThreadUsage {
+  Duration running_time{};
+  Duration waiting_time{};  // Runnable, but without a core.
+};
+using LoopThreadUsages = std::map<std::string, LoopThreadUsage>;  // By name.
+
+// Adds the calling thread, in place of an earlier one with that name.
+void register_loop_thread(const std::string& name);
+// Omits the threads that have exited.
+LoopThreadUsages read_loop_thread_usages();
+
+}  // namespace remora
