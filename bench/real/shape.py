@@ -14,7 +14,7 @@ NEIGHBOUR_BYTES = 32 * MIB
 NEIGHBOUR_COUNT = 4
 FULLNESS = 0.795
 # The shipped `map_cache`, over the data of a 12 TiB device that is 80% full.
-MAP_CACHE_RATIO = 256 * MIB / (0.8 * 12 * 1024 * GIB)
+MAP_CACHE_RATIO = 2 * GIB / (0.8 * 12 * 1024 * GIB)
 # The free space at which cleaning reaches full speed. It is under 0.1% of a 12 TiB store.
 CLEANER_RESERVE_FRACTION = 0.075
 

@@ -5,7 +5,7 @@
 int main(int argc, char** argv) try {
   remora::store_bench::BenchmarkOptions options;
   CLI::App app("Measures a store's block map on RocksDB, over a disk that discards the data.");
-  const auto add_size = [&](const char* name, uint64_t& value, const char* description) {
+  const auto add_size = [&](const char* name, auto& value, const char* description) {
     return app.add_option(name, value, description)->transform(CLI::AsSizeValue(false));
   };
   app.add_option("directory", options.directory, "Keeps the store between runs")->required();

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "bench/store/discarding_disk.h"
+#include "disk/ring_disk.h"
 #include "os/process.h"
 #include "reactor/reactor.h"
 #include "store/rocksdb_store.h"
@@ -77,7 +78,10 @@ class ObservedDatabase final : public MapDatabase {
   void read(ReadJob job, StatusCallback done) override {
     database_->read(std::move(job), std::move(done));
   }
-  absl::Status read_from_memory(ReadJob& job) override { return database_->read_from_memory(job); }
+  void read_page_extent(const PageExtent& extent, Disk::Completion done) override {
+    database_->read_page_extent(extent, std::move(done));
+  }
+  uint64_t get_written_bytes() const override { return database_->get_written_bytes(); }
   void update(UpdateJob job, StatusCallback done) override {
     updates_ = {.is_running = true, .count = updates_.count + 1};
     database_->update(std::move(job), [this, done = std::move(done)](absl::Status status) mutable {
@@ -138,8 +142,12 @@ class ScaleBenchmark {
   void open_store() {
     const Instant start = reactor_->get_time();
     const auto post = [this](Callback<void()> callback) { reactor_->post(std::move(callback)); };
-    auto database = std::make_unique<ObservedDatabase>(
-        open_rocksdb_map_database(map_path_, options_.capacity_bytes, post).value(), updates_);
+    auto files = open_rocksdb_map_database(map_path_, options_.capacity_bytes, post).value();
+    const auto create_disk = [this](int descriptor, const std::string& path, uint64_t size_bytes) {
+      return RingDisk::create(*reactor_, FileDescriptor(descriptor), path, size_bytes);
+    };
+    REMORA_CHECK(files->open_page_disk(create_disk).ok());
+    auto database = std::make_unique<ObservedDatabase>(std::move(files), updates_);
     const StallMeter stalls(*reactor_);
     store_ =
         remora::open_store(*reactor_, disk_, std::move(database), options_.store, stop_if_ok());

@@ -114,7 +114,7 @@ void Device::set_failure_probability(double probability) {
 bool Device::corrupt_map_page() {
   std::vector<std::string*> pages;
   for (auto& [key, value] : map_state_.rows) {
-    if (key.starts_with('P')) pages.push_back(&value);
+    if (key.starts_with(SimulatedMapState::kPageBlockPrefix)) pages.push_back(&value);
   }
   if (!pages.empty()) ++environment_.get_random().draw_element(pages)->back();
   return !pages.empty();

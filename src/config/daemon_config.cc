@@ -139,7 +139,9 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
                                ? reserved_count
                                : choose_io_thread_count(static_cast<int>(directories.size()), 4);
   file.read_count("io_thread_count", kOptional, config.io_thread_count, kMaxIoThreadCount);
-  file.read_size("map_cache", kOptional, config.store.map_cache_bytes);
+  uint64_t map_cache_bytes = 0;
+  file.read_size("map_cache", kOptional, map_cache_bytes);
+  if (map_cache_bytes != 0) config.store.map_cache_bytes = map_cache_bytes;
   file.read_seconds("scrub_period_seconds", config.store.scrub_period);
   read_daemon_config(file, config.node.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());

@@ -176,7 +176,7 @@ class FileDataDirectory final : public StoppableDataDirectory {
  private:
   struct Files {
     FileDescriptor log;
-    std::unique_ptr<MapDatabase> database;
+    std::unique_ptr<FileMapDatabase> database;
     StoreOptions options;
   };
 
@@ -286,17 +286,24 @@ class FileDataDirectory final : public StoppableDataDirectory {
     const auto post = [&reactor = reactor_](Callback<void()> callback) {
       reactor.post(std::move(callback));
     };
-    REMORA_ASSIGN_OR_RETURN(files.database, open_rocksdb_map_database(map_path_, size_bytes_, post,
-                                                                      options_.map_cache_bytes));
+    REMORA_ASSIGN_OR_RETURN(
+        files.database,
+        open_rocksdb_map_database(map_path_, size_bytes_, post,
+                                  options_.map_cache_bytes.value_or(kMinDefaultMapCacheBytes)));
     return files;
   }
 
   void recover_store(Files files, ResultCallback<Store*> done) {
     log_descriptor_ = files.log.get();
     auto disk = RingDisk::create(reactor_, std::move(files.log), log_path_, size_bytes_);
-    if (!disk.ok()) {
+    absl::Status open_status = disk.status();
+    open_status.Update(files.database->open_page_disk(
+        [this](int descriptor, const std::string& path, uint64_t size_bytes) {
+          return RingDisk::create(reactor_, FileDescriptor(descriptor), path, size_bytes);
+        }));
+    if (!open_status.ok()) {
       has_open_files_ = false;
-      return done(disk.status());
+      return done(open_status);
     }
     disk_ = *std::move(disk);
     if (!fault_path_.empty()) disk_ = inject_disk_faults(reactor_, std::move(disk_), fault_path_);

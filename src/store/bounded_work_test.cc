@@ -55,19 +55,19 @@ TEST_F(BoundedWorkTest, DiscardOfAlmostAChunkCostsOneSmallRow) {
 }
 
 TEST_F(BoundedWorkTest, RequestsCostNoMoreInALargeReplica) {
-  // Returns the events, the rows read and the bytes written.
+  // Returns the events, the rows and page blocks read, and the bytes written.
   const auto measure_requests = [&](uint64_t chunk_count) {
     write_to_chunks(chunk_count, 1, RecordKind::kZero);
     for (int count = 0; count < 64; ++count) write_checkpoint();  // Empties the journal.
-    map_state.read_count = map_state.written_bytes = 0;
+    map_state.read_count = map_state.page_read_count = map_state.written_bytes = 0;
     const uint64_t event_count = scheduler.get_event_count();
     write_to_chunks(256, kBlocksPerChunk - 1, RecordKind::kZero);
     write_to_chunks(256, 1, RecordKind::kData);
     write_checkpoint();
     expect_all_blocks_readable();
     write_to_chunks(1, kMaxZeroBlocks, RecordKind::kZero);
-    return std::array{scheduler.get_event_count() - event_count, map_state.read_count,
-                      map_state.written_bytes};
+    return std::array{scheduler.get_event_count() - event_count,
+                      map_state.read_count + map_state.page_read_count, map_state.written_bytes};
   };
   const auto small_costs = measure_requests(256);
   const auto large_costs = measure_requests(128'000);
@@ -82,10 +82,10 @@ TEST_F(BoundedWorkTest, CacheHoldsOneBlockPerChunkInAHundredBytes) {
   write_to_chunks(kChunkCount, 1, RecordKind::kData);
   write_checkpoint();
   restart();
-  map_state.read_count = 0;
+  map_state.page_read_count = 0;
   expect_all_blocks_readable();
   expect_all_blocks_readable();
-  EXPECT_EQ(map_state.read_count, kChunkCount);
+  EXPECT_EQ(map_state.page_read_count, kChunkCount);
 }
 
 TEST_F(BoundedWorkTest, SlowCheckpointDelaysOnlyTheReplicaThatFillsTheDelta) {
@@ -184,16 +184,19 @@ TEST_F(BoundedWorkTest, DeletionOfManyReplicasSharesOneLimitPerCheckpoint) {
   for (uint64_t id = 2; id < 50; ++id) {
     Replica& replica = store->create_replica({ReplicaId(id), VolumeId(id), kChunkCount}, kEpoch);
     for (ChunkIndex chunk; chunk.value() < kChunkCount; ++chunk) {
-      ASSERT_EQ(fill(replica, {get_first_block(chunk), 1, Sequence(1), true}), IoError::kNone);
+      ASSERT_EQ(fill(replica, {get_first_block(chunk), 1, Sequence(1)}), IoError::kNone);
     }
     ASSERT_EQ(flush(replica), IoError::kNone);
   }
   write_checkpoint();
   map_state.max_latency = 100ms;
   for (uint64_t id = 1; id < 50; ++id) store->delete_replica(ReplicaId(id), 1, [](IoError) {});
-  map_state.read_count = 0;
+  std::string checkpoint;
+  uint64_t live_bytes = store->get_usage().live_bytes;
   EXPECT_TRUE(scheduler.run_until([&] {
-    EXPECT_LT(std::exchange(map_state.read_count, 0), kChunkCount);
+    EXPECT_LT(live_bytes - store->get_usage().live_bytes, kChunkCount * kBlockBytes);
+    const std::string& row = map_state.rows.at(encode_key({Table::kCheckpoint}));
+    if (std::exchange(checkpoint, row) != row) live_bytes = store->get_usage().live_bytes;
     // The tables of pages, replicas and their usage sort last.
     return map_state.rows.rbegin()->first < encode_key({Table::kPage});
   }));

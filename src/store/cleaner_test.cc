@@ -79,21 +79,6 @@ TEST_F(CleanerTest, KeepsUpWithOverwritesAtSeventyPercent) {
   expect_all_blocks_readable();
 }
 
-TEST_F(CleanerTest, MovesBlocksWithoutReadingTheirPages) {
-  constexpr uint64_t kPageCount = kCapacityBlocks * 7 / 10;
-  options.map_cache_bytes = 0;
-  for (uint64_t page = 0; page < kPageCount; ++page) write_with_retries(page * 64, 1);
-  ASSERT_EQ(flush(get_replica()), IoError::kNone);
-  restart();
-  map_state.read_count = 0;
-  for (uint64_t count = 0; count < kPageCount; ++count)
-    write_with_retries(draw_block(kPageCount) * 64, 1);
-  // One page per write. The cleaner and up to three checkpoints read a cleaned segment's summary.
-  const uint64_t cleaned_count = store->get_activity().cleaned_bytes / kMinSegmentBytes;
-  EXPECT_LE(map_state.read_count, kPageCount + (4 * cleaned_count));
-  expect_all_blocks_readable();
-}
-
 TEST_F(CleanerTest, CleansSegmentsOfFormatVersionTwo) {
   constexpr uint64_t kBlockCount = kCapacityBlocks * 7 / 10;
   const auto overwrite = [&] {

@@ -150,6 +150,7 @@ class LogStore final : public Store {
   void finish_recovery(LoadedStore& store) {
     parts_->deletions.restore_markers(store.checkpoint.rows.take_deletion_markers());
     parts_->merger.get_resident_rows() = std::move(store.checkpoint.rows);
+    parts_->pages.restore_checkpoint(std::move(store.checkpoint.page_log), store.checkpoint.header);
     for (const auto& [key, state] : parts_->replicas.get_states()) {
       if (!state->is_deleted()) publish_replica(*state);
     }

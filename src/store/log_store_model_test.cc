@@ -2,6 +2,7 @@
 #include <functional>
 #include <list>
 
+#include "store/test_page_rows.h"
 #include "store/test_replica_model.h"
 #include "store/test_store.h"
 
@@ -81,10 +82,11 @@ class ModelRun {
     }
   }
 
-  void restart_and_check(sim::CrashKind kind) {
+  void restart_and_check(sim::CrashKind kind, bool converts_pages_to_rows = false) {
     const StoreWatermark before = test_.store->get_watermark();
     test_.crash(kind);
     pending_count_ = 0;
+    if (converts_pages_to_rows) convert_pages_to_rows(test_.map_state);
     if (random_.draw_boolean(0.3)) {
       test_.disk.crash_at_mutation(random_.draw_integer(1, 4), sim::CrashKind::kPowerLoss);
       ASSERT_TRUE(absl::IsAborted(test_.open()));
@@ -556,6 +558,25 @@ TEST_P(LogStoreModelTest, MatchesModelAcrossRepeatedCrashes) {
       run.restart_and_check(kind);
     }
     run.run_operations(1000);
+    run.check_idle_store();
+  }
+}
+
+TEST_P(LogStoreModelTest, MatchesModelWhilePagesAreConverted) {
+  for (uint64_t seed = get_first_seed(); seed < get_first_seed() + 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    ModelRun run(seed, GetParam());
+    TestStore& test = run.get_test();
+    test.options.is_thin = seed % 2 == 0;
+    ASSERT_EQ(test.open(), absl::OkStatus());
+    run.run_operations(1500);
+    for (int round = 0; round < 12 && !HasFailure(); ++round) {
+      constexpr auto kKind = sim::CrashKind::kPowerLoss;
+      test.disk.crash_at_mutation(test.scheduler.get_random().draw_log_uniform(1, 200), kKind);
+      run.run_operations(1000);
+      run.restart_and_check(kKind, /*converts_pages_to_rows=*/round % 4 == 0);
+    }
+    run.run_operations(500);
     run.check_idle_store();
   }
 }

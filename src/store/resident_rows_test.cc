@@ -5,7 +5,6 @@
 #include <map>
 
 #include "simulation/io/process.h"
-#include "store/format/page_storage.h"
 #include "store/simulated_map_database.h"
 
 namespace remora::store {
@@ -108,7 +107,9 @@ TEST_F(ResidentRowsTest, ConvertsTheRowsOfFormatVersionOneDespiteACorruptPage) {
     RunList page;
     for (uint64_t offset = 0; offset < kBlocksPerPage; ++offset)
       page.set_entry(offset, {Sequence(1), Address(1000), 0});
-    RowPageStorage(Geometry()).write_page(batch, {2, 0}, page, {});
+    proto::MapPage message;
+    encode_page(page, /*is_zero_page=*/false, message);
+    put_row(batch, get_page_key({2, 0}), message);
     batch.changes.push_back({MapBatch::Kind::kPut, encode_key({Table::kPage, 2, 1}), "corrupt"});
     return absl::OkStatus();
   });

@@ -12,7 +12,7 @@
 
 #include "base/status_macros.h"
 #include "base/worker_pool.h"
-#include "store/rocksdb/rocksdb_environment.h"
+#include "store/rocksdb/direct_page_file.h"
 #include "store/rocksdb/rocksdb_options.h"
 
 namespace remora {
@@ -23,14 +23,6 @@ constexpr size_t kMaxReadThreads = 16;
 // A small map is likely to be cached, and threads would only compete with guests for cores.
 constexpr uint64_t kMapBytesPerLookupThread = 256 * kMiB;
 constexpr size_t kMinKeysPerLookupThread = 4;
-
-absl::Status convert_status(const rocksdb::Status& status) {
-  if (status.ok()) return absl::OkStatus();
-  if (status.IsNoSpace()) return absl::ResourceExhaustedError("map database: " + status.ToString());
-  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
-  return {is_damaged ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable,
-          "map database: " + status.ToString()};
-}
 
 // Returns a string above every key with `prefix`, and below every later key.
 std::string make_key_limit(std::string_view prefix) {
@@ -108,40 +100,15 @@ void trim_heaps() {
   malloc_trim(0);
 }
 
-// Finds only what the memtables and the block cache hold.
-class MemoryReader final : public MapReader {
- public:
-  explicit MemoryReader(rocksdb::DB& database) : database_(database) {}
-
-  absl::StatusOr<Rows> find_rows(std::span<const std::string> keys) override {
-    rocksdb::ReadOptions options;
-    options.read_tier = rocksdb::kBlockCacheTier;
-    Rows rows;
-    for (const std::string& key : keys) {
-      std::string value;
-      const rocksdb::Status status = database_.Get(options, key, &value);
-      // RocksDB 7.8 can report an uncached row as an empty one.
-      if (!status.ok() || value.empty()) return absl::UnavailableError("");
-      rows.emplace_back(std::move(value));
-    }
-    return rows;
-  }
-
-  absl::Status scan_rows(std::string_view /*prefix*/, RowVisitor /*visit*/) override {
-    return absl::UnimplementedError("a scan can wait for the device");
-  }
-
- private:
-  rocksdb::DB& database_;
-};
-
 // Has no write-ahead log: the store's log is one, and each batch is flushed to a table file.
-class RocksDbMapDatabase : public MapDatabase, private MapReader {
+class RocksDbMapDatabase : public FileMapDatabase, private MapReader {
  public:
   RocksDbMapDatabase(std::unique_ptr<RocksDbEnvironment> environment,
+                     std::unique_ptr<DirectPageFile> page_file,
                      std::unique_ptr<rocksdb::DB> database, rocksdb::Options options,
                      PostFunction post, uint64_t map_cache_bytes)
       : environment_(std::move(environment)),
+        page_file_(std::move(page_file)),
         database_(std::move(database)),
         options_(std::move(options)),
         post_(std::move(post)),
@@ -156,9 +123,17 @@ class RocksDbMapDatabase : public MapDatabase, private MapReader {
     submit_job(read_threads_, std::move(job), std::move(done));
   }
 
-  absl::Status read_from_memory(ReadJob& job) override {
-    MemoryReader reader(*database_);
-    return job(reader);
+  absl::Status open_page_disk(DiskFactory create_disk) override {
+    const std::string& path = page_file_->get_path();
+    const int descriptor = fcntl(page_file_->get_descriptor(), F_DUPFD_CLOEXEC, 0);
+    if (descriptor < 0) return absl::ErrnoToStatus(errno, "cannot open " + path);
+    REMORA_ASSIGN_OR_RETURN(page_disk_,
+                            create_disk(descriptor, path, kMaxPageFileBlocks * kBlockBytes));
+    return absl::OkStatus();
+  }
+
+  void read_page_extent(const PageExtent& extent, Disk::Completion done) override {
+    page_disk_->read(extent.first_block * kBlockBytes, extent.buffer, std::move(done));
   }
 
   void update(UpdateJob job, StatusCallback done) override {
@@ -169,7 +144,10 @@ class RocksDbMapDatabase : public MapDatabase, private MapReader {
           REMORA_RETURN_IF_ERROR(job(reader, batch));
           if (batch.clears_database) REMORA_RETURN_IF_ERROR(recreate_database());
           environment_->get_reserve().replenish_space();
-          return convert_status(write_batch(batch));
+          REMORA_RETURN_IF_ERROR(page_file_->sync_writes());
+          REMORA_RETURN_IF_ERROR(convert_status(write_batch(batch)));
+          if (batch.on_durable) batch.on_durable();
+          return absl::OkStatus();
         },
         std::move(done));
   }
@@ -180,12 +158,15 @@ class RocksDbMapDatabase : public MapDatabase, private MapReader {
                 : absl::OkStatus();
   }
 
+  uint64_t get_written_bytes() const override { return environment_->get_written_bytes(); }
   bool is_waiting_for_space() const override { return environment_->is_waiting_for_space(); }
   void stop_waiting_for_space() override { environment_->set_waits_for_space(false); }
 
   void close(Callback<void()> done) override {
+    page_disk_.reset();
     update_thread_.submit_task([this, done = lifetime_.guard(std::move(done))]() mutable {
       close_database();
+      page_file_.reset();
       options_ = {};  // They share the block cache.
       trim_heaps();
       post_(std::move(done));
@@ -199,6 +180,8 @@ class RocksDbMapDatabase : public MapDatabase, private MapReader {
           post_([status = job(*this), done = std::move(done)]() mutable { done(status); });
         });
   }
+
+  PageFile& get_page_file() override { return *page_file_; }
 
   absl::StatusOr<Rows> find_rows(std::span<const std::string> keys) override {
     Rows rows(keys.size());
@@ -294,6 +277,8 @@ class RocksDbMapDatabase : public MapDatabase, private MapReader {
   }
 
   std::unique_ptr<RocksDbEnvironment> environment_;
+  std::unique_ptr<DirectPageFile> page_file_;
+  std::unique_ptr<Disk> page_disk_;
   std::unique_ptr<rocksdb::DB> database_;
   rocksdb::Options options_;
   PostFunction post_;
@@ -311,6 +296,8 @@ class ReadOnlyMapDatabase final : public RocksDbMapDatabase {
  public:
   using RocksDbMapDatabase::RocksDbMapDatabase;
 
+  // The page file may not exist, and the store serves no read.
+  absl::Status open_page_disk(DiskFactory /*create_disk*/) override { return absl::OkStatus(); }
   void update(UpdateJob /*job*/, StatusCallback done) override { on_update_ = std::move(done); }
   bool is_waiting_for_space() const override { return true; }
   void stop_waiting_for_space() override {
@@ -329,28 +316,36 @@ class ReadOnlyMapDatabase final : public RocksDbMapDatabase {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<MapDatabase>> open_rocksdb_map_database(const std::string& directory,
-                                                                       uint64_t capacity_bytes,
-                                                                       PostFunction post,
-                                                                       uint64_t map_cache_bytes) {
+absl::StatusOr<std::unique_ptr<FileMapDatabase>> open_rocksdb_map_database(
+    const std::string& directory, uint64_t capacity_bytes, PostFunction post,
+    uint64_t map_cache_bytes) {
   auto environment = std::make_unique<RocksDbEnvironment>(directory, capacity_bytes);
   rocksdb::Options options = make_rocksdb_options(capacity_bytes, map_cache_bytes);
   options.env = &environment->get_env();
   auto database = open_database(directory, options, *environment);
+  auto page_file = std::make_unique<DirectPageFile>(directory, *environment);
+  if (database.ok() || absl::IsResourceExhausted(database.status())) {
+    if (absl::Status status = page_file->open_file(); !status.ok()) database = std::move(status);
+  }
   if (database.ok()) {
-    return std::make_unique<RocksDbMapDatabase>(std::move(environment), *std::move(database),
-                                                options, std::move(post), map_cache_bytes);
+    return std::make_unique<RocksDbMapDatabase>(std::move(environment), std::move(page_file),
+                                                *std::move(database), options, std::move(post),
+                                                map_cache_bytes);
   }
   if (!absl::IsResourceExhausted(database.status())) return database.status();
   auto read_only_database = open_read_only_database(directory, options);
   if (read_only_database == nullptr) return database.status();
-  return std::make_unique<ReadOnlyMapDatabase>(std::move(environment),
+  return std::make_unique<ReadOnlyMapDatabase>(std::move(environment), std::move(page_file),
                                                std::move(read_only_database), options,
                                                std::move(post), map_cache_bytes);
 }
 
 absl::Status destroy_rocksdb_map_database(const std::string& directory) {
-  return convert_status(rocksdb::DestroyDB(directory, rocksdb::Options()));
+  REMORA_RETURN_IF_ERROR(convert_status(rocksdb::DestroyDB(directory, rocksdb::Options())));
+  // A database that clears itself keeps the file open.
+  const std::string page_path = directory + "/" + kPageFileName;
+  if (truncate(page_path.c_str(), 0) == 0 || errno == ENOENT) return absl::OkStatus();
+  return absl::ErrnoToStatus(errno, "cannot truncate " + page_path);
 }
 
 }  // namespace remora

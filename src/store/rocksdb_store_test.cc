@@ -33,16 +33,20 @@ class RocksDbStoreTest : public testing::Test {
     disk.reset();
     disk = open_disk(*reactor, directory / "data", 256 * kMiB).value();
     const auto post = [this](Callback<void()> callback) { reactor->post(std::move(callback)); };
-    store = open_store(
-        *reactor, *disk,
-        open_rocksdb_map_database(directory / "map", disk->get_size_bytes(), post).value(),
-        {.host_name = "host1",
-         .is_format_requested = is_format_requested,
-         .checkpoint_delay = 200ms},
-        [this](const absl::Status& status) {
-          EXPECT_EQ(status, absl::OkStatus());
-          reactor->stop();
-        });
+    auto database =
+        open_rocksdb_map_database(directory / "map", disk->get_size_bytes(), post).value();
+    const auto create_disk = [this](int descriptor, const std::string& path, uint64_t size_bytes) {
+      return RingDisk::create(*reactor, FileDescriptor(descriptor), path, size_bytes);
+    };
+    ASSERT_EQ(database->open_page_disk(create_disk), absl::OkStatus());
+    store = open_store(*reactor, *disk, std::move(database),
+                       {.host_name = "host1",
+                        .is_format_requested = is_format_requested,
+                        .checkpoint_delay = 200ms},
+                       [this](const absl::Status& status) {
+                         EXPECT_EQ(status, absl::OkStatus());
+                         reactor->stop();
+                       });
     reactor->run();
   }
 
@@ -157,7 +161,7 @@ TEST_P(DeletedMapFileTest, ReopenedIdleStoreIsCorrupt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FileName, DeletedMapFileTest,
-                         testing::Values("CURRENT", "MANIFEST", ".sst"));
+                         testing::Values("CURRENT", "MANIFEST", ".sst", "pages"));
 
 // L47
 TEST_F(RocksDbStoreTest, DeletionOfObsoleteTablesOrOfTheReserveIsNoFailure) {

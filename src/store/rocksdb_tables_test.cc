@@ -193,8 +193,8 @@ TEST(RocksDbOptionsTest, SmallMapCacheLowersOnlyTheMinimumOfTheBlockCache) {
         ->block_cache->GetCapacity();
   };
   EXPECT_EQ(get_cache_bytes(make_rocksdb_options(4 * kGiB)), 32 * kMiB);
-  EXPECT_EQ(get_cache_bytes(make_rocksdb_options(4 * kGiB, 64 * kKiB)), 256 * kKiB);
-  EXPECT_EQ(get_cache_bytes(make_rocksdb_options(1024 * kGiB, 64 * kKiB)), 64 * kMiB);
+  EXPECT_EQ(get_cache_bytes(make_rocksdb_options(4 * kGiB, 64 * kKiB)), 128 * kKiB);
+  EXPECT_EQ(get_cache_bytes(make_rocksdb_options(1024 * kGiB, 64 * kKiB)), 32 * kMiB);
 }
 
 }  // namespace

@@ -5,18 +5,25 @@
 namespace remora {
 namespace {
 
-class SimulatedMapDatabase final : public MapDatabase, private MapReader {
+std::string encode_block_key(uint64_t block) {
+  return fmt::format("{}{:010}", SimulatedMapState::kPageBlockPrefix, block);
+}
+
+class SimulatedMapDatabase final : public MapDatabase, private MapReader, private PageFile {
  public:
   SimulatedMapDatabase(EventLoop& loop, SimulatedMapState& state) : loop_(loop), state_(state) {}
 
   void read(ReadJob job, StatusCallback done) override {
-    run_job(state_.read_delay, std::move(job), std::move(done));
+    run_after_latency(
+        [this, job = std::move(job), done = std::move(done)]() mutable {
+          complete_job(job(*this), std::move(done), state_.read_completion_delay);
+        },
+        state_.read_delay);
   }
 
-  // Every other attempt succeeds, unless the device is slow.
-  absl::Status read_from_memory(ReadJob& job) override {
-    const bool is_cached = ++memory_read_count_ % 2 == 0 && state_.read_delay == Duration::zero();
-    return is_cached ? job(*this) : absl::UnavailableError("the rows are not cached");
+  void read_page_extent(const PageExtent& extent, Disk::Completion done) override {
+    read([this, extent](MapReader&) { return read_extents(std::span(&extent, 1)); },
+         [done = std::move(done)](const absl::Status&) mutable { done(IoError::kNone); });
   }
 
   void update(UpdateJob job, StatusCallback done) override {
@@ -28,29 +35,84 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
           },
           100ms);
     }
-    run_job(
-        Duration::zero(),
-        [this, job = std::move(job)](MapReader& reader) mutable {
-          MapBatch batch;
-          const absl::Status status = job(reader, batch);
-          return status.ok() ? write_batch(std::move(batch)) : status;
-        },
-        std::move(done), state_.update_completion_delay);
+    // A crash or a read may come between the pages and the batch, and before `on_durable`.
+    update_ = {.done = std::move(done), .step_latency = draw_latency() / 3};
+    run_after(update_.step_latency, [this, job = std::move(job)]() mutable {
+      update_.status = job(*this, update_.batch);
+      if (state_.holds_commit) {
+        state_.finish_commit = [this] {
+          commit_update();
+          complete_update();
+        };
+        return;
+      }
+      run_after(update_.step_latency, [this] {
+        commit_update();
+        run_after(update_.step_latency, [this] { complete_update(); });
+      });
+    });
   }
 
+  uint64_t get_written_bytes() const override { return state_.written_bytes; }
   bool is_waiting_for_space() const override { return is_waiting_; }
   void stop_waiting_for_space() override { may_wait_ = false; }
   void close(Callback<void()> done) override { run_after_latency(std::move(done)); }
 
  private:
-  void run_job(Duration delay, ReadJob job, StatusCallback done, Duration completion_delay = {}) {
-    run_after_latency(
-        [this, completion_delay, job = std::move(job), done = std::move(done)]() mutable {
-          run_after_latency(
-              [status = job(*this), done = std::move(done)]() mutable { done(status); },
-              completion_delay);
-        },
-        delay);
+  struct Update {
+    MapBatch batch;
+    absl::Status status;
+    StatusCallback done;
+    Duration step_latency{};
+  };
+
+  void commit_update() {
+    if (update_.status.ok()) update_.status = write_batch(update_.batch);
+  }
+
+  void complete_update() {
+    if (update_.status.ok() && update_.batch.on_durable) update_.batch.on_durable();
+    complete_job(update_.status, std::move(update_.done), state_.update_completion_delay);
+  }
+
+  void complete_job(const absl::Status& status, StatusCallback done, Duration delay) {
+    run_after_latency([status, done = std::move(done)]() mutable { done(status); }, delay);
+  }
+
+  PageFile& get_page_file() override { return *this; }
+
+  absl::Status read_extents(std::span<const PageExtent> extents) override {
+    if (state_.before_lookup) state_.before_lookup();
+    for (const auto& [first_block, buffer] : extents) {
+      for (size_t offset = 0; offset < buffer.size() / kBlockBytes; ++offset) {
+        std::string block = find_row(encode_block_key(first_block + offset)).value_or("");
+        block.resize(kBlockBytes);
+        ++state_.page_read_count;
+        copy_bytes(view_text(block), buffer.data() + (offset * kBlockBytes));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status write_extent(const PageExtent& extent) override {
+    state_.written_bytes += extent.buffer.size();
+    for (size_t offset = 0; offset < extent.buffer.size() / kBlockBytes; ++offset) {
+      const std::string_view block(
+          reinterpret_cast<const char*>(extent.buffer.data()) + (offset * kBlockBytes),
+          kBlockBytes);
+      state_.rows[encode_block_key(extent.first_block + offset)] =
+          block.substr(0, block.find_last_not_of('\0') + 1);
+    }
+    return absl::OkStatus();
+  }
+
+  bool allocate_blocks(uint64_t /*first_block*/, uint64_t /*block_count*/) override {
+    return !state_.is_full;
+  }
+
+  void deallocate_blocks(uint64_t first_block, uint64_t block_count) override {
+    state_.rows.erase(state_.rows.lower_bound(encode_block_key(first_block)),
+                      state_.rows.lower_bound(encode_block_key(first_block + block_count)));
   }
 
   std::optional<std::string> find_row(std::string_view key) const {
@@ -75,7 +137,7 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
     return absl::OkStatus();
   }
 
-  absl::Status write_batch(MapBatch batch) {
+  absl::Status write_batch(MapBatch& batch) {
     if (state_.fails_updates || (state_.is_full && !may_wait_))
       return absl::UnavailableError("injected map database failure");
     if (batch.clears_database) state_.rows.clear();
@@ -93,14 +155,21 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader {
     return absl::OkStatus();
   }
 
+  Duration draw_latency() {
+    return Duration(loop_.draw_random() % (state_.max_latency.count() + 1));
+  }
+
+  void run_after(Duration delay, Callback<void()> callback) {
+    loop_.start_timer(loop_.get_time() + delay, lifetime_.guard(std::move(callback)));
+  }
+
   void run_after_latency(Callback<void()> callback, Duration delay = {}) {
-    const Duration latency(loop_.draw_random() % (state_.max_latency.count() + 1));
-    loop_.start_timer(loop_.get_time() + delay + latency, lifetime_.guard(std::move(callback)));
+    run_after(delay + draw_latency(), std::move(callback));
   }
 
   EventLoop& loop_;
   SimulatedMapState& state_;
-  uint64_t memory_read_count_ = 0;
+  Update update_;
   bool may_wait_ = true;
   bool is_waiting_ = false;
   Lifetime lifetime_;

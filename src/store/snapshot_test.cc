@@ -156,22 +156,24 @@ TEST_F(SnapshotTest, ReadOfAListedVersionStaysInItsInterval) {
 }
 
 TEST_F(SnapshotTest, ReadFindsAVersionThatACheckpointMovesBetweenTwoLookups) {
-  const Sequence version = write_version(0);
-  const Sequence snapshot = create_snapshot();
-  run_checkpoint();
-  const auto old_rows = map_state.rows;
-  write_version(0);
-  map_state.update_completion_delay = 1h;
-  store->write_checkpoint([](const absl::Status&) {});
-  ASSERT_TRUE(scheduler.run_until([&] { return count_rows(Table::kHistory) == 1; }));
-  const auto new_rows = map_state.rows;
-  for (const int old_lookup_count : {0, 1, 2}) {
+  for (const int old_lookup_count : {0, 1}) {
+    const Sequence version = write_version(0);
+    const Sequence snapshot = create_snapshot();
+    run_checkpoint();
+    write_version(0);
+    map_state.holds_commit = true;
+    map_state.update_completion_delay = 1s;
+    store->write_checkpoint([](const absl::Status&) {});
+    ASSERT_TRUE(scheduler.run_until([&] { return map_state.finish_commit != nullptr; }));
     int lookup_count = 0;
     map_state.before_lookup = [&] {
-      map_state.rows = lookup_count++ < old_lookup_count ? old_rows : new_rows;
+      if (lookup_count++ == old_lookup_count) std::exchange(map_state.finish_commit, {})();
     };
     EXPECT_EQ(read_snapshot_version(snapshot, 0), version);
     EXPECT_EQ(lookup_count, 2);
+    map_state.before_lookup = {};
+    map_state.holds_commit = false;
+    run_checkpoint();
   }
 }
 
@@ -197,15 +199,12 @@ TEST_F(SnapshotTest, ListingKeepsAVersionThatIsMergedDuringIt) {
   create_snapshot();
   run_checkpoint();
   const Sequence second = write_version(0);
-  auto other_rows = map_state.rows;
-  int lookup_count = 0;
   const Versions listed = list_versions_during([&] {
-    run_checkpoint();
     // The job's two lookups precede the update, but its completion follows.
-    map_state.before_lookup = [&] {
-      ++lookup_count;
-      if (lookup_count == 1 || lookup_count == 3) std::swap(map_state.rows, other_rows);
-    };
+    map_state.read_completion_delay = 1s;
+    map_state.read_count = 0;
+    ASSERT_TRUE(scheduler.run_until([&] { return map_state.read_count > 0; }));
+    run_checkpoint();
   });
   EXPECT_EQ(listed, (Versions{{kBlock, first}, {kBlock, second}}));
 }
@@ -252,10 +251,11 @@ TEST_F(SnapshotTest, DifferenceReadsOnlyTheRowsOfChangedChunks) {
   const Sequence snapshot = create_snapshot();
   write_version(block.value());
   scheduler.run_for(1min);
-  map_state.read_count = 0;
+  map_state.read_count = map_state.page_read_count = 0;
   EXPECT_EQ(expand_runs(list_snapshot(get_replica(), snapshot, base + 1)),
             (Versions{{block, version}}));
-  EXPECT_EQ(map_state.read_count, 2);
+  EXPECT_EQ(map_state.page_read_count, 1);
+  EXPECT_EQ(map_state.read_count, 1);
 }
 
 TEST_F(SnapshotTest, OverwriteDoesNotReadTheHistory) {

@@ -19,8 +19,10 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                }),
       pool(device, geometry, segments, [this] { cleaner.schedule_cleaning(); }),
       pages(geometry),
-      cache(device, pages, options.map_cache_bytes),
-      merger(geometry, pages, options.map_cache_bytes),
+      cache(device, pages,
+            options.map_cache_bytes.value_or(
+                choose_map_cache_bytes(geometry.get_block_count() * kBlockBytes))),
+      merger(geometry, pages),
       log(device, geometry, segments, trigger, memory, [this] { attester.schedule_attestation(); }),
       attester(device, log),
       extent_writer(device, geometry, segments, trigger),
@@ -55,13 +57,15 @@ Callback<void()> StoreComponents::take_large_structures() {
   struct Structures {
     std::unique_ptr<std::pmr::memory_resource> memory_pool;
     SegmentTable segments;
-    PageLru pages;
+    PageStorage pages;
+    PageLru cache;
     MapMerger merger;
     ReplicaTable::States states;
   };
   return [structures = std::make_unique<Structures>(
-              std::move(memory_pool), std::move(segments), std::move(static_cast<PageLru&>(cache)),
-              std::move(merger), replicas.take_states())]() mutable { structures.reset(); };
+              std::move(memory_pool), std::move(segments), std::move(pages),
+              std::move(static_cast<PageLru&>(cache)), std::move(merger),
+              replicas.take_states())]() mutable { structures.reset(); };
 }
 
 }  // namespace remora::store

@@ -31,7 +31,7 @@ struct StoreComponents {
   CheckpointTrigger trigger;
   SegmentTable segments;
   SegmentPool pool;
-  RowPageStorage pages;
+  PageStorage pages;
   PageCache cache;
   MapMerger merger;
   LogWriter log;

@@ -28,6 +28,7 @@ class SingleRowReader final : public MapReader {
   absl::Status scan_rows(std::string_view /*prefix*/, RowVisitor visit) override {
     return visit(key_, value_);
   }
+  PageFile& get_page_file() override { fail_check(__FILE__, __LINE__, "no page is in the log"); }
 
  private:
   std::string key_;
@@ -106,7 +107,7 @@ void fuzz_map_rows(std::string_view input) {
         make_reader(page_key, parse_message<proto::MapPage>(input)),
         SingleRowReader(page_key,
                         patch_row(encode_key(page_key), std::nullopt, std::array{input}))}) {
-    RowPageStorage(kGeometry)
+    PageStorage(kGeometry)
         .read_pages(reader, std::array{PageId{kKey, static_cast<PageIndex>(page_key.index)}},
                     [](size_t, const RunList&) {})
         .IgnoreError();
@@ -137,10 +138,29 @@ void fuzz_history_row(std::string_view input) {
   }
 }
 
+void fuzz_page_block(std::string_view input) {
+  visit_page_records(view_text(input), [](const PageId& id, Bytes bytes) {
+    const auto page = PackedPage::parse_bytes(bytes, is_zero_page(id.index), kGeometry);
+    if (!page) return;
+    const RunList runs = page->unpack_runs();
+    REMORA_CHECK(PackedPage(runs, is_zero_page(id.index)).unpack_runs() == runs);
+    for (uint64_t offset = 0; offset < kBlocksPerPage; ++offset)
+      REMORA_CHECK(page->get_entry(offset) == runs.get_entry(offset));
+  });
+}
+
+// The reader returns its row to the scans of both tables.
+void fuzz_page_directory(std::string_view input) {
+  const RowKey key{Table::kDirectoryGroup, kKey, 1};
+  SingleRowReader reader = make_reader(key, parse_message<proto::PageDirectoryGroup>(input));
+  PageDirectory().load_rows(reader).IgnoreError();
+}
+
 // The first byte selects the parser.
 void fuzz_target(std::string_view input) {
-  static constexpr std::array kTargets{fuzz_superblock, fuzz_batch, fuzz_replica_row, fuzz_map_rows,
-                                       fuzz_history_row};
+  static constexpr std::array kTargets{fuzz_superblock,    fuzz_batch,       fuzz_replica_row,
+                                       fuzz_map_rows,      fuzz_history_row, fuzz_page_block,
+                                       fuzz_page_directory};
   if (!input.empty())
     kTargets.at(static_cast<uint8_t>(input[0]) % kTargets.size())(input.substr(1));
 }

@@ -15,6 +15,7 @@ absl::Status read_checkpoint(MapReader& reader, uint64_t max_segment_count,
     return absl::OkStatus();
   }));
   status.Update(checkpoint.rows.load_rows(reader, checkpoint.header.number(), max_segment_count));
+  status.Update(checkpoint.page_log->load_checkpoint(reader, checkpoint.header));
   return status;
 }
 

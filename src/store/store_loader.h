@@ -2,6 +2,7 @@
 
 #include "store/format/resident_rows.h"
 #include "store/log/log_scanner.h"
+#include "store/page_log/page_log.h"
 
 namespace remora::store {
 
@@ -10,6 +11,7 @@ struct LoadedCheckpoint {
   proto::StoreCheckpoint header;
   std::vector<std::pair<ReplicaKey, proto::ReplicaCheckpoint>> replicas;
   ResidentRows rows;
+  std::unique_ptr<PageLog> page_log = std::make_unique<PageLog>();
 };
 
 struct LoadedStore {

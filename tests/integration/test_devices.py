@@ -57,11 +57,12 @@ def restart_with_directories(cluster, host, names):
 
 
 def corrupt_map_page(directory):
-    """The middle of the largest table holds pages, which are not read while the store opens."""
-    table = max((directory / "map").glob("*.sst"), key=lambda path: path.stat().st_size)
-    content = bytearray(table.read_bytes())
-    content[len(content) // 2] ^= 1
-    table.write_bytes(content)
+    """Corrupts each block of the page file. No page is read while the store opens."""
+    path = directory / "map/pages"
+    content = bytearray(path.read_bytes())
+    for offset in range(2048, len(content), 4096):
+        content[offset] ^= 1
+    path.write_bytes(content)
 
 
 def run_or_skip(*arguments):

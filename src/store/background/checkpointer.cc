@@ -128,6 +128,7 @@ void Checkpointer::confirm_checkpoint() {
   durable_ = job_.checkpoint;
   cache_.invalidate_loads();
   replicas_.confirm_checkpoint(job_.replicas);
+  if (!durable_.page_conversion().is_complete()) trigger_.note_reclaimable_space();
   write_superblock(durable_.number(), &Checkpointer::update_segments);
 }
 

@@ -92,9 +92,16 @@ class Device {
   void try_deallocate(Address address, uint64_t block_count, Disk::Completion done);
   void allocate(Address address, uint64_t block_count, Disk::Completion done);
   void deallocate(Address address, uint64_t block_count, Disk::Completion done);
-  // Returns false if `job` must be repeated with read_map().
-  bool read_map_from_memory(MapDatabase::ReadJob& job) {
-    return !is_failed() && database_.read_from_memory(job).ok();
+  // A failure leaves the device in service. The caller repeats the read in a job.
+  template <class Function>
+  void read_page_extent(const PageExtent& extent, Function done) {
+    map_reads_.record_start();
+    database_.read_page_extent(
+        extent, lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+          map_reads_.record_completion();
+          notify_if_closed();
+          done(is_failed() ? get_error() : error);
+        }));
   }
   // A job that fails takes the device out of service.
   void read_map(MapDatabase::ReadJob job, Disk::Completion done);

@@ -23,7 +23,9 @@ enum class Table : char {
   kHistory = 'H',            // By replica key and page.
   kJournal = 'J',            // By slot.
   kSegmentGroup = 'L',       // By group.
-  kPage = 'P',               // By replica key and page.
+  kDirectoryJournal = 'M',   // By checkpoint number.
+  kDirectoryGroup = 'N',     // By replica key and group.
+  kPage = 'P',               // By replica key and page. Only those outside the page log.
   kReplica = 'R',            // By replica key.
   kOldSegmentSummary = 'S',  // By segment and checkpoint number. Before format version 3.
   kReplicaUsage = 'T',       // One row.

@@ -34,6 +34,7 @@ constexpr uint16_t get_chunk_offset(BlockIndex block) { return block.value() % k
 inline constexpr PageIndex kFirstZeroPage = 1U << 31U;
 static_assert(kMaxVolumeBytes / kBlockBytes / kBlocksPerPage <= kFirstZeroPage);
 constexpr PageIndex get_zero_page(ChunkIndex chunk) { return kFirstZeroPage + chunk.value(); }
+constexpr bool is_zero_page(PageIndex page) { return page >= kFirstZeroPage; }
 
 // The work (block_map.h) of reading a page and freeing its blocks.
 inline constexpr uint64_t kPageWork = 8;

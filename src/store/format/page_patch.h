@@ -1,5 +1,5 @@
-// A patch changes some entries of a map page. A random write then adds about 15 bytes to the map
-// database instead of a whole page, and the database applies patches as it reads and compacts.
+// A patch changes some entries of a page's row. Only map versions before 4 wrote them. The database
+// applies them as it reads and compacts.
 //
 // It is a sequence of changes. Each starts with a byte that has the offset in its low six bits.
 // With bit 6, the block was moved, and its address follows as a varint. Otherwise the version

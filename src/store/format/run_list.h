@@ -17,6 +17,11 @@ struct BlockEntry {
   bool operator==(const BlockEntry&) const = default;
 };
 
+inline bool has_valid_address(const BlockEntry& entry, const Geometry& geometry) {
+  return !entry.has_data() || (entry.address >= geometry.get_address(1) &&
+                               entry.address.value() < geometry.get_block_count());
+}
+
 // The higher version wins. Equal versions have equal data, and `newer` is a repaired copy of it.
 inline void merge_entry(BlockEntry& entry, const BlockEntry& newer) {
   if (newer.version >= entry.version) entry = newer;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <string>
 
 #include "base/interval_set.h"
@@ -15,6 +17,13 @@ inline constexpr uint64_t kMinSegmentCount = 16;
 
 // A preallocated store lends its map at most the capacity divided by this.
 inline constexpr uint64_t kLentCapacityDivisor = 16;
+
+inline constexpr uint64_t kMinDefaultMapCacheBytes = 256 * kMiB;
+
+// 2 GiB for 12 TiB.
+constexpr uint64_t choose_map_cache_bytes(uint64_t capacity_bytes) {
+  return std::max(kMinDefaultMapCacheBytes, capacity_bytes / 6144);
+}
 
 struct StoreOptions {
   // Recorded when the store is formatted. A store with another name refuses to open.
@@ -38,9 +47,9 @@ struct StoreOptions {
   uint64_t checkpoint_interval_bytes = 128 * kMiB;
   // A checkpoint also starts this long after a mutation, and 20 times sooner if that frees space.
   Duration checkpoint_delay = 10s;
-  // The size of each of two caches, for reads and for checkpoints. A MiB covers 160 MiB of dense
-  // data.
-  uint64_t map_cache_bytes = 256 * kMiB;
+  // The size of the page cache. A MiB covers about 300 MiB of dense data. The default is that of
+  // choose_map_cache_bytes().
+  std::optional<uint64_t> map_cache_bytes;
   // The scrub reads all live data once in this time.
   Duration scrub_period = 7 * 24h;
 };

@@ -1,1 +1,1 @@
-remora_library(store_map DEPENDS remora_store_device)
+remora_library(store_map DEPENDS remora_store_device remora_store_page_log)

@@ -8,7 +8,6 @@
 namespace remora::store {
 namespace {
 
-const RunList kEmptyPage;
 // A shorter zero range becomes one entry per block, which keeps a chunk's zero page small.
 constexpr uint64_t kMinZeroRunBlocks = 8;
 
@@ -278,29 +277,36 @@ void BlockMap::mark_frozen_delta_merged() {
 
 uint64_t BlockMap::retire_frozen_delta(uint64_t max_count) {
   uint64_t count = consume_prefix(frozen_->moves, max_count, [&](const auto& source, Address to) {
-    cache_.modify_page({replica_key_, get_page(source.first)}, [&](RunList& page) {
+    cache_.modify_page({replica_key_, get_page(source.first)}, [&](PackedPage& page) {
       page.move_block(get_page_offset(source.first), source.second, to);
     });
   });
   // A drop would hide the later blocks of its own delta once they are in a page, so it goes first.
-  count += consume_prefix(
-      frozen_->chunks, max_count - count, [&](ChunkIndex chunk, const ChunkChange& change) {
-        if (change.zero_runs.empty()) return;
-        retire_change(chunk, get_zero_page(chunk),
-                      [&](RunList& page) { page.merge_runs(change.zero_runs); });
-      });
-  count += consume_prefix(frozen_->blocks, max_count - count,
-                          [&](BlockIndex block, const BlockEntry& entry) {
-                            retire_change(get_chunk(block), get_page(block), [&](RunList& page) {
-                              const uint16_t offset = get_page_offset(block);
-                              if (entry.version >= page.get_entry(offset).version)
-                                page.set_entry(offset, entry);
-                            });
+  count += consume_prefix(frozen_->chunks, max_count - count,
+                          [&](ChunkIndex chunk, const ChunkChange& change) {
+                            if (!change.zero_runs.empty())
+                              retire_change(chunk, get_zero_page(chunk), change.zero_runs);
                           });
+  count += retire_blocks(max_count - count);
   const auto ignore_element = [](const auto&, const auto&) {};  // History is not cached.
   count += consume_prefix(frozen_->retained_blocks, max_count - count, ignore_element);
   count += consume_prefix(frozen_->retained_zeros, max_count - count, ignore_element);
   cache_.evict_pages();
+  return count;
+}
+
+uint64_t BlockMap::retire_blocks(uint64_t max_count) {
+  uint64_t count = 0;
+  auto next = frozen_->blocks.begin();
+  const auto has_next = [&] { return count < max_count && next != frozen_->blocks.end(); };
+  while (has_next()) {
+    const BlockIndex first_block = next->first;
+    RunList runs;
+    for (; has_next() && get_page(next->first) == get_page(first_block); ++next, ++count)
+      runs.set_entry(get_page_offset(next->first), next->second);
+    retire_change(get_chunk(first_block), get_page(first_block), runs);
+  }
+  frozen_->blocks.erase(frozen_->blocks.begin(), next);
   return count;
 }
 
@@ -324,35 +330,33 @@ absl::InlinedVector<PageId, 2> BlockMap::find_pages(BlockIndex block) const {
   return ids;
 }
 
-const RunList& BlockMap::get_checkpointed_page(const ChunkSummary& summary, PageIndex index) const {
-  if (!summary.has_page(index)) return kEmptyPage;
-  const RunList* page = cache_.find_page({replica_key_, index});
+void BlockMap::merge_checkpointed_page(std::span<BlockEntry> entries, uint16_t first_offset,
+                                       const ChunkSummary& summary, PageIndex index) const {
+  if (!summary.has_page(index)) return;
+  const PackedPage* page = cache_.find_page({replica_key_, index});
   REMORA_CHECK(page != nullptr);
-  return *page;
+  for (BlockEntry& entry : entries) merge_entry(entry, page->get_entry(first_offset++));
 }
 
 void BlockMap::look_up_entries(BlockIndex first_block, std::span<BlockEntry> entries) const {
   const ChunkIndex chunk = get_chunk(first_block);
   const ChunkSummary& summary = get_summary(chunk);
-  merge_runs(entries, get_page_offset(first_block),
-             get_checkpointed_page(summary, get_page(first_block)));
-  merge_runs(entries, get_chunk_offset(first_block),
-             get_checkpointed_page(summary, get_zero_page(chunk)));
+  merge_checkpointed_page(entries, get_page_offset(first_block), summary, get_page(first_block));
+  merge_checkpointed_page(entries, get_chunk_offset(first_block), summary, get_zero_page(chunk));
   apply_delta(entries, first_block, *frozen_);
   apply_delta(entries, first_block, *active_);
   if (summary.zero_version == Sequence()) return;
   for (BlockEntry& entry : entries) merge_entry(entry, {.version = summary.zero_version});
 }
 
-void BlockMap::retire_change(ChunkIndex chunk, PageIndex index,
-                             absl::FunctionRef<void(RunList&)> apply) {
+void BlockMap::retire_change(ChunkIndex chunk, PageIndex index, const RunList& runs) {
   const ChunkChange* later_change = active_->find_change(chunk);
   if (later_change != nullptr && later_change->is_dropped) return;
   ChunkSummary& summary = raise_max_version(chunk, Sequence());
   // A page that was empty is known without a load, which keeps new volumes cached.
-  if (!summary.has_page(index)) cache_.put_page({replica_key_, index}, {});
+  if (!summary.has_page(index)) cache_.put_page({replica_key_, index}, {{}, is_zero_page(index)});
   summary.page_mask |= get_page_bit(index);
-  cache_.modify_page({replica_key_, index}, apply);
+  cache_.modify_page({replica_key_, index}, [&](PackedPage& page) { page.merge_runs(runs); });
 }
 
 }  // namespace remora::store

@@ -85,10 +85,14 @@ class BlockMap {
   uint64_t zero_in_chunk(BlockIndex first_block, BlockIndex end_block, Sequence version);
   // Returns those of the database's pages that a lookup of `block` needs.
   absl::InlinedVector<PageId, 2> find_pages(BlockIndex block) const;
-  const RunList& get_checkpointed_page(const ChunkSummary& summary, PageIndex index) const;
+  // `entries` are those from `first_offset` of the page `index` on.
+  void merge_checkpointed_page(std::span<BlockEntry> entries, uint16_t first_offset,
+                               const ChunkSummary& summary, PageIndex index) const;
   // `entries` are empty, and those of one page's blocks from `first_block` on.
   void look_up_entries(BlockIndex first_block, std::span<BlockEntry> entries) const;
-  void retire_change(ChunkIndex chunk, PageIndex index, absl::FunctionRef<void(RunList&)> apply);
+  void retire_change(ChunkIndex chunk, PageIndex index, const RunList& runs);
+  // Returns the number of retired blocks.
+  uint64_t retire_blocks(uint64_t max_count);
 
   ReplicaKey replica_key_;
   const SnapshotSet& snapshots_;

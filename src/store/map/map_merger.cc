@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/status_macros.h"
-#include "store/format/page_patch.h"
 
 namespace remora::store {
 namespace {
@@ -15,8 +14,8 @@ using BlockRange = std::ranges::subrange<decltype(MapDelta::blocks)::const_itera
 using MoveRange = std::ranges::subrange<decltype(MapDelta::moves)::const_iterator>;
 using ChangeRange = std::ranges::subrange<decltype(MapDelta::chunks)::const_iterator>;
 
-// About this many pages are read together.
-constexpr size_t kMaxPendingPages = 4096;
+// About this many pages are read together. Their blocks fit in the processor's cache.
+constexpr size_t kMaxPendingPages = 256;
 // The work of a swept row is known only once it is read, so a sweep overshoots by about this many.
 constexpr size_t kMaxPendingSweptRows = 64;
 const ChunkChange kNoChange;
@@ -47,7 +46,6 @@ class MapMerger::Merge {
       : geometry_(merger.geometry_),
         storage_(merger.storage_),
         rows_(merger.rows_),
-        cache_(merger.cache_),
         reader_(reader),
         batch_(batch),
         segment_changes_(geometry_),
@@ -59,7 +57,6 @@ class MapMerger::Merge {
     BlockRange blocks(delta.blocks.begin(), delta.blocks.end());
     MoveRange moves(delta.moves.begin(), delta.moves.end());
     ChangeRange changes(delta.chunks.begin(), delta.chunks.end());
-    REMORA_RETURN_IF_ERROR(load_cleaned_segments(moves));
     ChunkIndex& sweep_chunk = replica.history->sweep_chunk;
     if (sweep_chunk != kNoChunk) sweep_chunk = rows_.find_history_chunk(replica.key, sweep_chunk);
     const uint64_t end_sweep_work = sweep_work_ + max_sweep_work;
@@ -79,12 +76,13 @@ class MapMerger::Merge {
     }
   }
 
-  absl::StatusOr<MergeResult> finish(const proto::StoreCheckpoint& checkpoint) {
+  absl::StatusOr<MergeResult> finish(proto::StoreCheckpoint& checkpoint) {
     REMORA_RETURN_IF_ERROR(merge_pending_chunks());
     REMORA_ASSIGN_OR_RETURN(
         result_.live_counts,
         segment_changes_.write_rows(rows_, has_old_summaries(checkpoint), reader_, batch_));
     rows_.write_rows(batch_, checkpoint.number());
+    REMORA_RETURN_IF_ERROR(storage_.finish_checkpoint(reader_, rows_, batch_, checkpoint));
     return std::move(result_);
   }
 
@@ -115,24 +113,8 @@ class MapMerger::Merge {
     size_t chunk_index = 0;  // In `chunks_`.
     BlockRange blocks;
     MoveRange moves;
-    bool has_only_moves = false;
   };
   using MergeFunction = void (Merge::*)(const PendingPage&, RunList&);
-
-  absl::Status load_cleaned_segments(const MoveRange& moves) {
-    for (const auto& [source, to] : moves) {
-      const auto [segment, is_new] = live_blocks_.try_emplace(geometry_.get_segment(source.second));
-      if (!is_new) continue;
-      REMORA_ASSIGN_OR_RETURN(
-          const auto references,
-          read_segment_summary(reader_, geometry_, segment->first, /*includes_old_formats=*/false));
-      segment->second.resize(geometry_.segment_blocks);
-      for (const BlockReference& reference : references) {
-        segment->second[geometry_.get_offset(reference.address)] = reference.checksum;
-      }
-    }
-    return absl::OkStatus();
-  }
 
   // Takes the chunk's elements of `blocks` and `moves`.
   void add_chunk(const ReplicaDelta& replica, ChunkIndex index, const ChunkChange& change,
@@ -159,8 +141,10 @@ class MapMerger::Merge {
         summary.max_version = std::max(summary.max_version, entry.version);
         may_be_hidden |= entry.version <= old_summary.max_version;
       }
-      pending.has_only_moves = pending.blocks.empty() && (needed_pages & get_page_bit(page)) == 0;
-      if (!pending.has_only_moves || !pending.moves.empty()) pages_.push_back(pending);
+      if (!pending.blocks.empty() || !pending.moves.empty() ||
+          (needed_pages & get_page_bit(page)) != 0) {
+        pages_.push_back(pending);
+      }
     }
     const PageIndex zero_page = get_zero_page(index);
     PendingChunk chunk{replica_key, index, &change, old_summary, summary, {}, {}};
@@ -212,56 +196,23 @@ class MapMerger::Merge {
       }
     }
     chunks_.clear();
-    cache_.evict_pages();
-    return absl::OkStatus();
+    return storage_.flush_pages(reader_);
   }
 
   // Calls `merge` to change each page from its old content to its new one, and clears `pages`.
   absl::Status merge_pages(std::vector<PendingPage>& pages, MergeFunction merge) {
-    const auto merge_and_cache = [&](const PendingPage& pending, RunList page) {
-      (this->*merge)(pending, page);
-      // A fill of a sparse volume would replace the pages that guests overwrite.
-      if (page.get_runs().size() > 1 || cache_.find_page(pending.id) != nullptr)
-        cache_.put_page(pending.id, std::move(page));
-    };
     std::erase_if(pages, [&](const PendingPage& pending) {
-      if (!chunks_[pending.chunk_index].old_summary.has_page(pending.id.index)) {
-        merge_and_cache(pending, {});
-        return true;
-      }
-      return cache_.modify_page(pending.id, [&](RunList& page) {
-        (this->*merge)(pending, page);
-      }) || (pending.has_only_moves && move_without_page(pending));
+      if (chunks_[pending.chunk_index].old_summary.has_page(pending.id.index)) return false;
+      RunList page;
+      (this->*merge)(pending, page);
+      return true;
     });
     std::vector<PageId> ids(pages.size());
     std::ranges::transform(pages, ids.begin(), &PendingPage::id);
-    absl::Status status = storage_.read_pages(reader_, ids, [&](size_t index, RunList page) {
-      merge_and_cache(pages[index], std::move(page));
-    });
+    absl::Status status = storage_.read_pages(
+        reader_, ids, [&](size_t index, RunList page) { (this->*merge)(pages[index], page); });
     pages.clear();
     return status;
-  }
-
-  // Returns false, and does nothing, unless the summaries show that all the blocks are live and
-  // current.
-  bool move_without_page(const PendingPage& pending) {
-    if (chunks_[pending.chunk_index].old_summary.has_history(pending.id.index)) return false;
-    const auto find_checksum = [&](const auto& move) {
-      const Address from = move.first.second;
-      return live_blocks_.at(geometry_.get_segment(from))[geometry_.get_offset(from)];
-    };
-    if (std::ranges::count(pending.moves, std::optional<uint32_t>(), find_checksum) != 0) {
-      return false;
-    }
-    std::string patch;
-    for (const auto& move : pending.moves) {
-      const auto [block, from] = move.first;
-      segment_changes_.free_block(from);
-      segment_changes_.add_block({pending.id.replica_key, block, move.second, find_checksum(move)});
-      add_to_patch(patch, get_page_offset(block), {.address = move.second});
-    }
-    storage_.patch_page(batch_, pending.id, std::move(patch));
-    return true;
   }
 
   void merge_zero_page(const PendingPage& pending, RunList& page) {
@@ -271,17 +222,16 @@ class MapMerger::Merge {
     chunk.zero_runs.merge_runs(chunk.change->zero_runs);
     chunk.zero_runs.erase_runs(
         [&](const RunList::Run& run) { return run.entry.version <= chunk.summary.zero_version; });
-    if (page != chunk.zero_runs)
-      storage_.write_page(batch_, pending.id, page = chunk.zero_runs, {});
+    if (page != chunk.zero_runs) storage_.write_page(batch_, pending.id, page = chunk.zero_runs);
     chunk.summary.set_page(pending.id.index, page);
   }
 
   void merge_page(const PendingPage& pending, RunList& page) {
     PendingChunk& chunk = chunks_[pending.chunk_index];
-    std::string patch;
+    bool is_changed = false;
     const auto record_change = [&](BlockIndex block, Address old_address, const BlockEntry& entry) {
       count_replacement(chunk.replica_key, block, old_address, entry);
-      add_to_patch(patch, get_page_offset(block), entry);
+      is_changed = true;
     };
     if (chunk.change != &kNoChange) {
       page.erase_runs([&](const RunList::Run& run) {
@@ -310,7 +260,7 @@ class MapMerger::Merge {
       }
     }
     if (chunk.history) chunk.history->pages.at(pending.id.index % kPagesPerChunk) = page;
-    if (!patch.empty()) storage_.write_page(batch_, pending.id, page, std::move(patch));
+    if (is_changed) storage_.write_page(batch_, pending.id, page);
     chunk.summary.set_page(pending.id.index, page);
   }
 
@@ -328,14 +278,11 @@ class MapMerger::Merge {
   const Geometry& geometry_;
   PageStorage& storage_;
   ResidentRows& rows_;
-  PageLru& cache_;
   MapReader& reader_;
   MapBatch& batch_;
   std::vector<PendingChunk> chunks_;
   std::vector<PendingPage> pages_;
   std::vector<PendingPage> zero_pages_;
-  // For each cleaned segment and offset, the checksum of the block if it is known to be live.
-  absl::btree_map<SegmentIndex, std::vector<std::optional<uint32_t>>> live_blocks_;
   SegmentChanges segment_changes_;
   HistoryMerger history_merger_;
   std::vector<HistoryChange*> history_changes_;  // Of `chunks_`, as is the next.
@@ -345,8 +292,9 @@ class MapMerger::Merge {
 };
 
 absl::StatusOr<MergeResult> MapMerger::merge_deltas(Deltas deltas,
-                                                    const proto::StoreCheckpoint& checkpoint,
+                                                    proto::StoreCheckpoint& checkpoint,
                                                     MapReader& reader, MapBatch& batch) {
+  storage_.begin_checkpoint(checkpoint.number());
   Merge merge(*this, reader, batch);
   const uint64_t sweep_count = std::ranges::count_if(
       deltas, [](const ReplicaDelta& replica) { return replica.history->sweep_chunk != kNoChunk; });

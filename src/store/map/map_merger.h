@@ -1,8 +1,7 @@
 #pragma once
 
-#include "store/format/page_storage.h"
 #include "store/map/history_merger.h"
-#include "store/map/page_lru.h"
+#include "store/page_log/page_storage.h"
 
 namespace remora::store {
 
@@ -11,13 +10,12 @@ struct MergeResult {
   std::vector<std::pair<ReplicaKey, ChunkIndex>> emptied_chunks;
 };
 
-// Merges deltas into the rows of the map database. Belongs to the checkpoints' update jobs, and
-// must not be used again after an error.
+// Merges deltas into the pages and the rows of the map. Belongs to the checkpoints' update jobs,
+// and must not be used again after an error.
 //
-// It reads each page in which a block is written or zeroed, because the segment of the old version
-// loses a live block. A move needs no page: the summary of the cleaned segment tells whether the
-// block is still live. It writes only the changed entries. Versions that are not current go to a
-// HistoryMerger, unless the chunk can have no history.
+// It reads each page in which a block is written, zeroed or moved, counts the blocks that segments
+// lose, and writes the page whole. Versions that are not current go to a HistoryMerger, unless the
+// chunk can have no history.
 class MapMerger {
  public:
   struct ReplicaDelta {
@@ -27,12 +25,12 @@ class MapMerger {
   };
   using Deltas = std::span<const ReplicaDelta>;
 
-  MapMerger(const Geometry& geometry, PageStorage& storage, uint64_t cache_bytes)
-      : geometry_(geometry), storage_(storage), cache_(cache_bytes) {}
+  MapMerger(const Geometry& geometry, PageStorage& storage)
+      : geometry_(geometry), storage_(storage) {}
 
   ResidentRows& get_resident_rows() { return rows_; }
-  // `deltas` ascend by key.
-  absl::StatusOr<MergeResult> merge_deltas(Deltas deltas, const proto::StoreCheckpoint& checkpoint,
+  // `deltas` ascend by key. Records the state of the pages in `checkpoint`.
+  absl::StatusOr<MergeResult> merge_deltas(Deltas deltas, proto::StoreCheckpoint& checkpoint,
                                            MapReader& reader, MapBatch& batch);
 
  private:
@@ -41,7 +39,6 @@ class MapMerger {
   Geometry geometry_;
   PageStorage& storage_;
   ResidentRows rows_;
-  PageLru cache_;  // Write-through, so that a working set that fits needs no reads.
 };
 
 }  // namespace remora::store

@@ -1,50 +1,69 @@
 #include "store/map/page_cache.h"
 
-#include <ranges>
+#include "store/page_log/page_read.h"
 
 namespace remora::store {
 
-bool PageCache::load_pages_from_memory(std::span<const PageId> ids) {
-  constexpr size_t kMaxPageCount = 2;  // A block's page, and its chunk's zero page.
-  constexpr int kMaxMissScore = 16;
-  // A failed attempt has searched every sorted run, and the job repeats that.
-  if (ids.size() > kMaxPageCount || ++skipped_attempt_count_ < miss_score_) return false;
-  skipped_attempt_count_ = 0;
-  MapDatabase::ReadJob job = [this, ids](MapReader& reader) {
-    return storage_.read_pages(
-        reader, ids, [&](size_t index, RunList page) { put_page(ids[index], std::move(page)); });
-  };
-  device_.defer([this] { evict_pages(); });
-  const bool is_loaded = device_.read_map_from_memory(job);
-  miss_score_ = std::clamp(miss_score_ + (is_loaded ? -2 : 1), 0, kMaxMissScore);
-  return is_loaded;
+struct PageCache::Load {
+  Load(const PageLog& log, std::vector<PageId> page_ids, Disk::Completion done)
+      : ids(std::move(page_ids)), read(log, ids), done(std::move(done)) {}
+
+  std::vector<PageId> ids;
+  PageRead read;
+  Disk::Completion done;
+  size_t pending_count = read.get_extents().size();
+  bool has_failed = false;
+};
+
+void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done) {
+  const auto load = std::make_shared<Load>(storage_.get_log(), std::move(ids), std::move(done));
+  if (!load->read.are_all_in_log())
+    return load_pages_in_job(load->ids, std::move(load->done), /*is_repeated=*/false);
+  for (const PageExtent& extent : load->read.get_extents()) {
+    device_.read_page_extent(extent, [this, load](IoError error) {
+      load->has_failed |= error != IoError::kNone;
+      if (--load->pending_count == 0) finish_log_read(*load);
+    });
+  }
 }
 
-void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done, bool is_repeated) {
-  auto loaded = std::make_shared<std::vector<std::pair<PageId, RunList>>>();
-  MapDatabase::ReadJob job = [&storage = storage_, ids = std::move(ids),
-                              loaded](MapReader& reader) {
-    loaded->reserve(ids.size());
-    return storage.read_pages(reader, ids, [&](size_t index, RunList page) {
-      loaded->emplace_back(ids[index], std::move(page));
+void PageCache::finish_log_read(Load& load) {
+  const bool has_moved_page = load.read.has_moved_page();
+  absl::InlinedVector<PackedPage, 2> pages;
+  while (!load.has_failed && !has_moved_page && pages.size() < load.ids.size()) {
+    std::optional<PackedPage> page = load.read.find_page(pages.size(), storage_.get_geometry());
+    if (!page) break;
+    pages.push_back(*std::move(page));
+  }
+  if (pages.size() == load.ids.size()) return complete_load(load.ids, pages, std::move(load.done));
+  load_pages_in_job(load.ids, std::move(load.done), /*is_repeated=*/has_moved_page);
+}
+
+void PageCache::load_pages_in_job(std::vector<PageId> ids, Disk::Completion done,
+                                  bool is_repeated) {
+  auto pages = std::make_shared<std::vector<PackedPage>>();
+  MapDatabase::ReadJob job = [&storage = storage_, ids, pages](MapReader& reader) {
+    return storage.read_pages(reader, ids, [&](size_t index, const RunList& page) {
+      pages->emplace_back(page, is_zero_page(ids[index].index));
     });
   };
-  Disk::Completion cache_pages = [this, loaded, generation = generation_,
-                                  done = std::move(done)](IoError error) mutable {
+  Disk::Completion finish_job = [this, ids = std::move(ids), pages, generation = generation_,
+                                 done = std::move(done)](IoError error) mutable {
     if (error != IoError::kNone) return done(error);
-    if (generation != generation_) {
-      const auto outdated_ids = std::views::keys(*loaded);
-      return load_pages({outdated_ids.begin(), outdated_ids.end()}, std::move(done),
-                        /*is_repeated=*/true);
-    }
-    for (auto& [id, page] : *loaded) {
-      if (find_page(id) == nullptr) put_page(id, std::move(page));
-    }
-    done(error);
-    evict_pages();
+    if (generation == generation_) return complete_load(ids, *pages, std::move(done));
+    load_pages_in_job(std::move(ids), std::move(done), /*is_repeated=*/true);
   };
-  is_repeated ? device_.repeat_map_read(std::move(job), std::move(cache_pages))
-              : device_.read_map(std::move(job), std::move(cache_pages));
+  is_repeated ? device_.repeat_map_read(std::move(job), std::move(finish_job))
+              : device_.read_map(std::move(job), std::move(finish_job));
+}
+
+void PageCache::complete_load(std::span<const PageId> ids, std::span<PackedPage> pages,
+                              Disk::Completion done) {
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (find_page(ids[index]) == nullptr) put_page(ids[index], std::move(pages[index]));
+  }
+  done(IoError::kNone);
+  evict_pages();
 }
 
 }  // namespace remora::store

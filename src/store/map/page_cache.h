@@ -1,8 +1,8 @@
 #pragma once
 
 #include "store/device/device.h"
-#include "store/format/page_storage.h"
 #include "store/map/page_lru.h"
+#include "store/page_log/page_storage.h"
 
 namespace remora::store {
 
@@ -13,21 +13,24 @@ class PageCache : public PageLru {
   PageCache(Device& device, const PageStorage& storage, uint64_t capacity_bytes)
       : PageLru(capacity_bytes), device_(device), storage_(storage) {}
 
-  // Loads a few pages that the database holds in memory, which costs less than waking its thread.
-  // Returns false if load_pages() is needed.
-  bool load_pages_from_memory(std::span<const PageId> ids);
-  // Calls itself with `is_repeated` if invalidate_loads() was called during the read.
-  void load_pages(std::vector<PageId> ids, Disk::Completion done, bool is_repeated = false);
+  // Reads the page log from the event loop. Only if a page is not found there, or has moved during
+  // the read, does it use a job of the map database.
+  void load_pages(std::vector<PageId> ids, Disk::Completion done);
   // Called when the database has changed, before cached pages are brought up to date.
   void invalidate_loads() { ++generation_; }
 
  private:
+  struct Load;
+
+  void finish_log_read(Load& load);
+  // `is_repeated` selects Device::repeat_map_read().
+  void load_pages_in_job(std::vector<PageId> ids, Disk::Completion done, bool is_repeated);
+  void complete_load(std::span<const PageId> ids, std::span<PackedPage> pages,
+                     Disk::Completion done);
+
   Device& device_;
   const PageStorage& storage_;
   uint64_t generation_ = 0;
-  // Rises while under a third of the loads from memory succeed. One in this many is attempted.
-  int miss_score_ = 0;
-  int skipped_attempt_count_ = 0;
 };
 
 }  // namespace remora::store

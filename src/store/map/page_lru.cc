@@ -12,7 +12,7 @@ constexpr PageIndex kPagesPerStripe = 128;
 constexpr int kMaxSkippedPages = 8;
 
 // Includes the table's slot at its mean load, and the queue's element.
-uint64_t get_size_bytes(const RunList& page) { return 64 + page.get_capacity_bytes(); }
+uint64_t get_size_bytes(const PackedPage& page) { return 64 + page.get_capacity_bytes(); }
 
 }  // namespace
 
@@ -23,7 +23,7 @@ PageLru::Shard& PageLru::get_shard(const PageId& id) {
   return shards_[absl::HashOf(id.replica_key, id.index / kPagesPerStripe) & (shards_.size() - 1)];
 }
 
-RunList* PageLru::use_page(const PageId& id) {
+PackedPage* PageLru::use_page(const PageId& id) {
   Shard& shard = get_shard(id);
   const auto found = shard.find(std::bit_cast<uint64_t>(id));
   if (found == shard.end()) return nullptr;
@@ -31,7 +31,7 @@ RunList* PageLru::use_page(const PageId& id) {
   return &found->second.page;
 }
 
-void PageLru::put_page(const PageId& id, RunList page) {
+void PageLru::put_page(const PageId& id, PackedPage page) {
   const auto [entry, is_new] = get_shard(id).try_emplace(std::bit_cast<uint64_t>(id));
   size_bytes_ += get_size_bytes(page) - (is_new ? 0 : get_size_bytes(entry->second.page));
   if (is_new) enqueue_page(id);
@@ -39,8 +39,8 @@ void PageLru::put_page(const PageId& id, RunList page) {
   entry->second.last_use_number = enqueued_count_;
 }
 
-bool PageLru::modify_page(const PageId& id, absl::FunctionRef<void(RunList&)> modify) {
-  RunList* const page = use_page(id);
+bool PageLru::modify_page(const PageId& id, absl::FunctionRef<void(PackedPage&)> modify) {
+  PackedPage* const page = use_page(id);
   if (page == nullptr) return false;
   size_bytes_ -= get_size_bytes(*page);
   modify(*page);

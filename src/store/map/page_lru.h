@@ -6,7 +6,7 @@
 #include <deque>
 #include <vector>
 
-#include "store/format/map_types.h"
+#include "store/format/packed_page.h"
 
 namespace remora::store {
 
@@ -17,21 +17,21 @@ class PageLru {
   explicit PageLru(uint64_t capacity_bytes);
 
   // The result is valid until the next call of put_page() or evict_pages().
-  const RunList* find_page(const PageId& id) { return use_page(id); }
-  void put_page(const PageId& id, RunList page);
+  const PackedPage* find_page(const PageId& id) { return use_page(id); }
+  void put_page(const PageId& id, PackedPage page);
   // Returns false, without calling `modify`, if the page is not cached.
-  bool modify_page(const PageId& id, absl::FunctionRef<void(RunList&)> modify);
+  bool modify_page(const PageId& id, absl::FunctionRef<void(PackedPage&)> modify);
   void evict_pages();
 
  private:
   struct Entry {
-    RunList page;
+    PackedPage page;
     uint64_t last_use_number = 0;  // A value of `enqueued_count_`.
   };
   using Shard = absl::flat_hash_map<uint64_t, Entry>;
 
   Shard& get_shard(const PageId& id);
-  RunList* use_page(const PageId& id);
+  PackedPage* use_page(const PageId& id);
   void enqueue_page(const PageId& id);
 
   uint64_t capacity_bytes_;

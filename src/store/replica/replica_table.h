@@ -50,7 +50,7 @@ class ReplicaTable {
     }
     ReplicaState* state = find_replica(key);
     std::vector<PageId> pages = state->get_map().find_pages_to_load(blocks);
-    if (pages.empty() || context_.cache.load_pages_from_memory(pages)) {
+    if (pages.empty()) {
       done(IoError::kNone, state);
       return;
     }

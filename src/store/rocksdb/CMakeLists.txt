@@ -5,4 +5,5 @@ if(REMORA_LINKS_STATICALLY)
   list(TRANSFORM rocksdb_libraries REPLACE "(.+)" "-l:lib\\1.a")
 endif()
 
-remora_library(store_rocksdb DEPENDS remora_store_format ${rocksdb_libraries})
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
+remora_library(store_rocksdb DEPENDS remora_store_format PkgConfig::uring ${rocksdb_libraries})

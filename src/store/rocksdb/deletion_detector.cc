@@ -16,7 +16,7 @@ constexpr const char* kDirectoryName = ".";
 
 bool is_required_file(const std::string& name) {
   return name == kDirectoryName || name == "CURRENT" || name.starts_with("MANIFEST-") ||
-         name.ends_with(".sst");
+         name.ends_with(".sst") || name == kPageFileName;
 }
 
 // A later change of a file gets at least this timestamp.

@@ -10,8 +10,11 @@
 
 namespace remora {
 
+// In the directory of a map database.
+inline constexpr const char* kPageFileName = "pages";
+
 // Detects that another process has deleted a file without which a map database does not open again:
-// CURRENT, a manifest or a table. Holds one descriptor for each. Thread-safe.
+// CURRENT, a manifest, a table or the page file. Holds one descriptor for each. Thread-safe.
 class DeletionDetector {
  public:
   DeletionDetector() = default;

@@ -32,6 +32,14 @@ bool is_out_of_space(const rocksdb::IOStatus& status) {
 
 }  // namespace
 
+absl::Status convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return absl::OkStatus();
+  if (status.IsNoSpace()) return absl::ResourceExhaustedError("map database: " + status.ToString());
+  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
+  return {is_damaged ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable,
+          "map database: " + status.ToString()};
+}
+
 class RocksDbEnvironment::File final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
   File(RocksDbEnvironment& environment, std::unique_ptr<rocksdb::FSWritableFile> file)
@@ -39,6 +47,7 @@ class RocksDbEnvironment::File final : public rocksdb::FSWritableFileOwnerWrappe
 
   rocksdb::IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
                            rocksdb::IODebugContext* context) override {
+    environment_.count_written_bytes(data.size());
     rocksdb::IOStatus status;
     for (std::string_view rest = data.ToStringView(); status.ok() && !rest.empty();) {
       const std::string_view slice = rest.substr(0, kSliceBytes - (size_bytes_ % kSliceBytes));
@@ -97,17 +106,10 @@ class RocksDbEnvironment::PacedFileSystem final : public rocksdb::FileSystemWrap
                                     rocksdb::IODebugContext* context) override {
     rocksdb::FileOptions strict_options = options;
     strict_options.strict_bytes_per_sync = true;  // RangeSync() waits for the previous one.
-    const auto open_file = [&] {
-      rocksdb::IOStatus status = target()->NewWritableFile(path, strict_options, file, context);
-      if (!is_out_of_space(status)) return status;
-      environment_.reserve_.take_spare_file(path);
-      return target()->NewWritableFile(path, strict_options, file, context);
-    };
-    rocksdb::IOStatus status =
-        environment_.retry_while_full([&] { return environment_.retry_open(open_file); });
-    if (!status.ok()) return status;
-    *file = std::make_unique<File>(environment_, std::move(*file));
-    return environment_.track_file(path);
+    rocksdb::IOStatus status = environment_.create_file(
+        path, [&] { return target()->NewWritableFile(path, strict_options, file, context); });
+    if (status.ok()) *file = std::make_unique<File>(environment_, std::move(*file));
+    return status;
   }
 
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
@@ -169,6 +171,19 @@ rocksdb::IOStatus RocksDbEnvironment::track_file(const std::string& path) {
                ? rocksdb::IOStatus::PathNotFound(path)
                : rocksdb::IOStatus::IOError(path, std::generic_category().message(errno));
   });
+}
+
+rocksdb::IOStatus RocksDbEnvironment::create_file(
+    const std::string& path, absl::FunctionRef<rocksdb::IOStatus()> open_file) {
+  const auto open_with_spare_file = [&] {
+    rocksdb::IOStatus status = open_file();
+    if (!is_out_of_space(status)) return status;
+    reserve_.take_spare_file(path);
+    return open_file();
+  };
+  const rocksdb::IOStatus status =
+      retry_while_full([&] { return retry_open(open_with_spare_file); });
+  return status.ok() ? track_file(path) : status;
 }
 
 rocksdb::IOStatus RocksDbEnvironment::run_sync(absl::FunctionRef<rocksdb::IOStatus()> sync) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <absl/status/status.h>
 #include <rocksdb/env.h>
 #include <rocksdb/io_status.h>
 
@@ -11,6 +12,9 @@
 #include "store/rocksdb/space_reserve.h"
 
 namespace remora {
+
+// Corruption and a missing file become kDataLoss, and a full file system kResourceExhausted.
+absl::Status convert_status(const rocksdb::Status& status);
 
 // The files and background threads of one map database, which it outlives. Thread-safe.
 //
@@ -34,24 +38,32 @@ class RocksDbEnvironment {
   // While this is set, writes wait for space. RocksDB cannot recover from every failed write.
   void set_waits_for_space(bool waits_for_space) { waits_for_space_ = waits_for_space; }
   bool is_waiting_for_space() const { return waiting_count_ > 0; }
+  uint64_t get_written_bytes() const { return written_bytes_; }
+  void count_written_bytes(uint64_t size_bytes) { written_bytes_ += size_bytes; }
+
+  // Calls `open_file`, which may create `path`, with a spare inode if it needs one. Tracks the
+  // file.
+  rocksdb::IOStatus create_file(const std::string& path,
+                                absl::FunctionRef<rocksdb::IOStatus()> open_file);
+  // `operation` is idempotent.
+  rocksdb::IOStatus retry_while_full(absl::FunctionRef<rocksdb::IOStatus()> operation);
+  // Tells the disks of the same file system that its journal is being written meanwhile.
+  rocksdb::IOStatus run_sync(absl::FunctionRef<rocksdb::IOStatus()> sync);
 
  private:
   class Directory;
   class File;
   class PacedFileSystem;
 
-  // `operation` is idempotent.
-  rocksdb::IOStatus retry_while_full(absl::FunctionRef<rocksdb::IOStatus()> operation);
   // Waits for a free descriptor, unless the database is being opened or closed.
   rocksdb::IOStatus retry_open(absl::FunctionRef<rocksdb::IOStatus()> open_file);
-  // Tells the disks of the same file system that its journal is being written meanwhile.
-  rocksdb::IOStatus run_sync(absl::FunctionRef<rocksdb::IOStatus()> sync);
 
   SpaceReserve reserve_;
   DeletionDetector deletion_detector_;
   std::atomic<int>& pending_sync_count_;
   std::atomic<bool> waits_for_space_ = false;
   std::atomic<int> waiting_count_ = 0;
+  std::atomic<uint64_t> written_bytes_ = 0;
   std::unique_ptr<rocksdb::Env> env_;
 };
 

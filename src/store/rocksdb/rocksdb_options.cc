@@ -65,7 +65,7 @@ rocksdb::BlockBasedTableOptions make_table_options(uint64_t capacity_bytes,
   const uint64_t min_cache_bytes = std::min(32 * kMiB, map_cache_bytes);
   rocksdb::BlockBasedTableOptions table;
   table.block_cache =
-      rocksdb::NewLRUCache(std::max(min_cache_bytes, capacity_bytes / 16384), /*num_shard_bits=*/4,
+      rocksdb::NewLRUCache(std::max(min_cache_bytes, capacity_bytes / 32768), /*num_shard_bits=*/4,
                            /*strict_capacity_limit=*/false, /*high_pri_pool_ratio=*/0.9);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
@@ -105,7 +105,7 @@ rocksdb::Options make_rocksdb_options(uint64_t capacity_bytes, uint64_t map_cach
   options.info_log = std::make_shared<ErrorLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
-  options.avoid_unnecessary_blocking_io = true;  // The event loop also reads.
+  options.avoid_unnecessary_blocking_io = true;
   options.avoid_flush_during_shutdown = true;
   return options;
 }

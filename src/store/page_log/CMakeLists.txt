@@ -1,0 +1,1 @@
+remora_library(store_page_log DEPENDS remora_store_format)
