@@ -45,9 +45,12 @@ void DiscardingDisk::write(uint64_t offset_bytes, Buffer buffer, Durability dura
                            Completion done) {
   written_bytes_ += buffer.size();
   deallocate(offset_bytes, buffer.size(), std::move(done));
-  // Only the first block of a synced write is not guest data.
-  if (durability == Durability::kSynced)
+  // Only the first block of a synced write may be other than guest data.
+  static constexpr std::array<std::byte, kBlockBytes> kZeros{};
+  if (durability == Durability::kSynced &&
+      std::memcmp(buffer.data(), kZeros.data(), kBlockBytes) != 0) {
     store_block(offset_bytes, buffer.bytes().first(kBlockBytes));
+  }
 }
 
 void DiscardingDisk::sync(Completion done) {
