@@ -18,7 +18,6 @@ using ChangeRange = std::ranges::subrange<decltype(MapDelta::chunks)::const_iter
 constexpr size_t kMaxPendingPages = 256;
 // The work of a swept row is known only once it is read, so a sweep overshoots by about this many.
 constexpr size_t kMaxPendingSweptRows = 64;
-constexpr int kMaxDeferredEntries = 7;
 const ChunkChange kNoChange;
 
 BlockIndex get_block(BlockIndex block) { return block; }
@@ -47,7 +46,6 @@ class MapMerger::Merge {
       : geometry_(merger.geometry_),
         storage_(merger.storage_),
         rows_(merger.rows_),
-        deferred_counts_(merger.deferred_counts_),
         reader_(reader),
         batch_(batch),
         segment_changes_(geometry_),
@@ -115,7 +113,6 @@ class MapMerger::Merge {
     size_t chunk_index = 0;  // In `chunks_`.
     BlockRange blocks;
     MoveRange moves;
-    bool has_deferred_entries = false;
   };
   using MergeFunction = void (Merge::*)(const PendingPage&, RunList&);
 
@@ -205,58 +202,17 @@ class MapMerger::Merge {
   // Calls `merge` to change each page from its old content to its new one, and clears `pages`.
   absl::Status merge_pages(std::vector<PendingPage>& pages, MergeFunction merge) {
     std::erase_if(pages, [&](const PendingPage& pending) {
-      if (chunks_[pending.chunk_index].old_summary.has_page(pending.id.index))
-        return try_defer_blocks(pending);
+      if (chunks_[pending.chunk_index].old_summary.has_page(pending.id.index)) return false;
       RunList page;
       (this->*merge)(pending, page);
       return true;
     });
     std::vector<PageId> ids(pages.size());
     std::ranges::transform(pages, ids.begin(), &PendingPage::id);
-    REMORA_ASSIGN_OR_RETURN(auto deferred_rows, storage_.read_deferred_rows(reader_, ids));
-    absl::Status status = storage_.read_base_pages(reader_, ids, [&](size_t index, RunList page) {
-      VersionRuns& row = deferred_rows[index];
-      const bool has_row = !row.empty();
-      std::erase_if(row, [&](const VersionRun& run) {
-        const BlockEntry old = page.get_entry(get_page_offset(run.begin));
-        if (run.entry.version <= old.version) return true;
-        count_replacement(ids[index].replica_key, run.begin, old.address, {});
-        page.set_entry(get_page_offset(run.begin), run.entry);
-        return false;
-      });
-      pages[index].has_deferred_entries = !row.empty();
-      (this->*merge)(pages[index], page);
-      deferred_counts_.erase(get_directory_key(ids[index]));
-      // Readers need the others until the page is published.
-      std::erase_if(row, [&](const VersionRun& run) {
-        return run.entry.version != page.get_entry(get_page_offset(run.begin)).version;
-      });
-      if (has_row) write_history_row(batch_, get_deferred_row_id(ids[index]), row);
-    });
+    absl::Status status = storage_.read_pages(
+        reader_, ids, [&](size_t index, RunList page) { (this->*merge)(pages[index], page); });
     pages.clear();
     return status;
-  }
-
-  // Records writes in stream order without the page. The blocks that they replace stay live until
-  // a checkpoint reads it.
-  bool try_defer_blocks(const PendingPage& pending) {
-    PendingChunk& chunk = chunks_[pending.chunk_index];
-    if (chunk.history || chunk.change != &kNoChange || !pending.moves.empty() ||
-        pending.blocks.empty())
-      return false;
-    VersionRuns runs;
-    for (const auto& [block, entry] : pending.blocks) {
-      if (entry.version <= chunk.old_summary.max_version || !entry.has_data()) return false;
-      runs.push_back({block, block + 1, entry});
-    }
-    uint8_t& count = deferred_counts_[get_directory_key(pending.id)];
-    if (count + runs.size() > kMaxDeferredEntries) return false;
-    count += runs.size();
-    for (const VersionRun& run : runs)
-      count_replacement(chunk.replica_key, run.begin, Address(), run.entry);
-    chunk.summary.dataless_mask &= ~get_page_bit(pending.id.index);
-    add_history_patch(batch_, get_deferred_row_id(pending.id), runs);
-    return true;
   }
 
   void merge_zero_page(const PendingPage& pending, RunList& page) {
@@ -272,7 +228,7 @@ class MapMerger::Merge {
 
   void merge_page(const PendingPage& pending, RunList& page) {
     PendingChunk& chunk = chunks_[pending.chunk_index];
-    bool is_changed = pending.has_deferred_entries;
+    bool is_changed = false;
     const auto record_change = [&](BlockIndex block, Address old_address, const BlockEntry& entry) {
       count_replacement(chunk.replica_key, block, old_address, entry);
       is_changed = true;
@@ -322,7 +278,6 @@ class MapMerger::Merge {
   const Geometry& geometry_;
   PageStorage& storage_;
   ResidentRows& rows_;
-  absl::flat_hash_map<uint64_t, uint8_t>& deferred_counts_;
   MapReader& reader_;
   MapBatch& batch_;
   std::vector<PendingChunk> chunks_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "store/map/history_merger.h"
 #include "store/page_log/page_storage.h"
 
@@ -41,7 +39,6 @@ class MapMerger {
   Geometry geometry_;
   PageStorage& storage_;
   ResidentRows rows_;
-  absl::flat_hash_map<uint64_t, uint8_t> deferred_counts_;  // By directory key, in this run.
 };
 
 }  // namespace remora::store

@@ -16,7 +16,15 @@ struct PageCache::Load {
 };
 
 void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done) {
-  load_pages_in_job(std::move(ids), std::move(done), /*is_repeated=*/false);
+  const auto load = std::make_shared<Load>(storage_.get_log(), std::move(ids), std::move(done));
+  if (!load->read.are_all_in_log())
+    return load_pages_in_job(load->ids, std::move(load->done), /*is_repeated=*/false);
+  for (const PageExtent& extent : load->read.get_extents()) {
+    device_.read_page_extent(extent, [this, load](IoError error) {
+      load->has_failed |= error != IoError::kNone;
+      if (--load->pending_count == 0) finish_log_read(*load);
+    });
+  }
 }
 
 void PageCache::finish_log_read(Load& load) {

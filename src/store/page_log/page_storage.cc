@@ -48,27 +48,8 @@ void PageStorage::restore_checkpoint(std::unique_ptr<PageLog> log,
   next_converted_group_ = {conversion.replica_key(), conversion.group()};
 }
 
-absl::StatusOr<std::vector<VersionRuns>> PageStorage::read_deferred_rows(
-    MapReader& reader, std::span<const PageId> ids) const {
-  std::vector<PageId> row_ids(ids.size());
-  std::ranges::transform(ids, row_ids.begin(), get_deferred_row_id);
-  return read_history_rows(reader, geometry_, row_ids);
-}
-
 absl::Status PageStorage::read_pages(MapReader& reader, std::span<const PageId> ids,
                                      PageVisitor visit) const {
-  REMORA_ASSIGN_OR_RETURN(const auto rows, read_deferred_rows(reader, ids));
-  return read_base_pages(reader, ids, [&](size_t index, RunList page) {
-    for (const auto& [block, end, entry] : rows[index]) {
-      if (entry.version > page.get_entry(get_page_offset(block)).version)
-        page.set_entry(get_page_offset(block), entry);
-    }
-    visit(index, std::move(page));
-  });
-}
-
-absl::Status PageStorage::read_base_pages(MapReader& reader, std::span<const PageId> ids,
-                                          PageVisitor visit) const {
   while (true) {
     PageRead read(*log_, ids);
     const auto logged_pages = read_logged_pages(reader, read, ids, geometry_);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "store/format/history_rows.h"
 #include "store/format/resident_rows.h"
 #include "store/page_log/page_log.h"
 
@@ -8,13 +7,6 @@ namespace remora::store {
 
 // Returns the pages and zero pages that the summaries of `group` list.
 std::vector<PageId> list_pages(ReplicaKey replica_key, GroupIndex index, const ChunkGroup& group);
-
-// The row with the entries that checkpoints added to a page without reading it. It has the format
-// of a history row. Entries that are not above the page's are ignored.
-inline PageId get_deferred_row_id(const PageId& id) {
-  return {id.replica_key,
-          (id.index % kFirstZeroPage) + (is_zero_page(id.index) ? 3U << 29U : 1U << 30U)};
-}
 
 // Where checkpoints keep the pages and zero pages of the block maps: in the page log, or else in a
 // row of the map database. Rows hold zero pages that are too large for the log, and the pages of a
@@ -36,12 +28,6 @@ class PageStorage {
   // exist. A page is never newer than the rows that `reader` returns afterwards. Fails with
   // kDataLoss if one is malformed.
   absl::Status read_pages(MapReader& reader, std::span<const PageId> ids, PageVisitor visit) const;
-
-  // The same without the deferred entries.
-  absl::Status read_base_pages(MapReader& reader, std::span<const PageId> ids,
-                               PageVisitor visit) const;
-  absl::StatusOr<std::vector<VersionRuns>> read_deferred_rows(MapReader& reader,
-                                                              std::span<const PageId> ids) const;
 
   void begin_checkpoint(uint64_t number) { log_->begin_checkpoint(number, geometry_); }
   // Takes effect atomically with `batch`, and at most once for a page. Deletes an empty page.
