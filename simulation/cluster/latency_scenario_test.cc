@@ -158,6 +158,20 @@ TEST_P(LatencyScenarioTest, ReadsAvoidASlowLocalDiskAndReturnToItLater) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(LatencyScenarioTest, ReadsStayLocalWhenEveryDiskHasALongTail) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_volumes({.latency = {100us, 400us, 0.25, 15ms}}));
+  const DiskCounters& local = get_disk(get_owner()).get_counters();
+  const uint64_t initial_count = count_disk_reads() - local.read_count;
+  const Load reads{.volume = volume,
+                   .kind = RequestKind::kRead,
+                   .size_bytes = kBlockBytes,
+                   .mean_interval = 200us};
+  const size_t read_count = run_load(reads, 4s).latencies.size();
+  const uint64_t remote_count = count_disk_reads() - local.read_count - initial_count;
+  fmt::print("read_count={} remote_count={}\n", read_count, remote_count);
+  EXPECT_LT(remote_count, read_count / 100);
+}
+
 TEST_P(LatencyScenarioTest, PartialWritesDoNotWaitForASlowLocalDisk) {
   ASSERT_NO_FATAL_FAILURE(start_idle_volumes({}, /*host_count=*/4));
   get_disk(get_owner()).get_options().latency = {200ms, 200ms};

@@ -6,7 +6,8 @@
 
 namespace remora {
 
-// A read is hedged after several times the mean latency. Under overload every read is that late, so
+// A read is hedged after several times the mean latency, and after the latency's 99.6th percentile,
+// so that a long tail keeps reads local too. Under overload every read is that late, so
 // hedges spend a budget that grows by a tenth of the bytes read, and slowly with time.
 class HedgePolicy {
  public:
@@ -19,15 +20,19 @@ class HedgePolicy {
   // Spends the budget if it returns true.
   bool admit_hedge(uint64_t size_bytes, Instant send_time, Instant now);
   void record_answer(uint64_t size_bytes, Duration latency);
+  // Call for each successful reply, also for one that lost to a hedge.
+  void record_latency(Duration latency);
 
  private:
   Duration mean_latency_{};
+  Duration tail_latency_{};
   uint64_t budget_bytes_ = kMaxBudgetBytes;
   Instant refill_time_;
 };
 
-// One member's unanswered reads, and whether it is slow. A member that loses to a hedge is avoided
-// until it has answered, and then for a backoff that grows while it keeps losing.
+// One member's unanswered reads, and whether it is slow. A member that loses to hedges far more
+// often than HedgePolicy intends is avoided until it has answered, and then for a backoff that
+// grows while it keeps losing.
 class MemberReadState {
  public:
   bool is_avoided(Instant now) const { return is_late_ || now < avoided_until_; }
@@ -42,7 +47,7 @@ class MemberReadState {
 
  private:
   uint64_t unanswered_bytes_ = 0;
-  uint64_t awaited_reply_count_ = 0;  // Since the last loss.
+  int loss_score_ = 0;  // Each loss adds a penalty, and each reply in time subtracts one.
   bool is_late_ = false;
   Duration backoff_{};
   Instant avoided_until_ = Instant::min();

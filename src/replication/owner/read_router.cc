@@ -154,6 +154,7 @@ void ReadRouter::handle_reply(const Attempt& attempt, const absl::Status& status
   const Instant now = loop_.get_time();
   Read* read = find_read(attempt.read);
   get_state(attempt.member).record_reply(attempt.cost_bytes, read != nullptr && status.ok(), now);
+  if (status.ok()) hedge_policy_.record_latency(now - attempt.send_time);
   if (read == nullptr) return;
   read->unanswered &= ~attempt.member;
   const auto header = consume_struct<ReadReply>(reply.body);
