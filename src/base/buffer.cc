@@ -28,23 +28,12 @@ Buffer::Buffer(const Buffer& other) : allocation_(other.allocation_), bytes_(oth
   if (allocation_ != nullptr) allocation_->reference_count.fetch_add(1, std::memory_order_relaxed);
 }
 
-Buffer::Buffer(Buffer&& other) noexcept
-    : allocation_(std::exchange(other.allocation_, nullptr)),
-      bytes_(std::exchange(other.bytes_, {})) {}
-
-Buffer& Buffer::operator=(Buffer other) noexcept {
-  std::swap(allocation_, other.allocation_);
-  std::swap(bytes_, other.bytes_);
-  return *this;
-}
-
-Buffer::~Buffer() {
-  if (allocation_ == nullptr) return;
+void Buffer::release_reference(Allocation* allocation) {
   // The only reference needs no read-modify-write instruction.
-  std::atomic<size_t>& count = allocation_->reference_count;
+  std::atomic<size_t>& count = allocation->reference_count;
   if (count.load(std::memory_order_acquire) == 1 ||
       count.fetch_sub(1, std::memory_order_acq_rel) == 1) {
-    buffer_pool::release_allocation(allocation_);
+    buffer_pool::release_allocation(allocation);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -22,9 +23,17 @@ class Buffer {
   static void use_huge_pages();
 
   Buffer(const Buffer& other);
-  Buffer(Buffer&& other) noexcept;
-  Buffer& operator=(Buffer other) noexcept;
-  ~Buffer();
+  Buffer(Buffer&& other) noexcept
+      : allocation_(std::exchange(other.allocation_, nullptr)),
+        bytes_(std::exchange(other.bytes_, {})) {}
+  Buffer& operator=(Buffer other) noexcept {
+    std::swap(allocation_, other.allocation_);
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Buffer() {
+    if (allocation_ != nullptr) release_reference(allocation_);
+  }
 
   // Returns a buffer that shares part of this one.
   Buffer slice(size_t offset_bytes, size_t size_bytes) const;
@@ -36,6 +45,8 @@ class Buffer {
   struct Allocation;
 
  private:
+  static void release_reference(Allocation* allocation);
+
   Allocation* allocation_ = nullptr;
   MutableBytes bytes_;
 };

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/priority_mutex.h"
 #include "base/worker_pool.h"
 
 namespace remora::buffer_pool {
@@ -160,7 +161,7 @@ class SharedPool {
   }
 
   std::array<std::atomic<bool>, kSizeClassCount> has_free_huge_pages_{};
-  alignas(64) std::mutex mutex_;
+  alignas(64) PriorityMutex mutex_;
   std::array<SizeClass, kSizeClassCount> classes_;
   // The parts that belong to no allocation yet.
   MutableBytes region_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -15,38 +15,43 @@ class SlotPool {
  public:
   using Slot = uint32_t;
 
-  Slot insert(T value) {
+  Slot insert(const T& value) { return insert(T(value)); }
+  Slot insert(T&& value) {
     if (free_slots_.empty()) {
       free_slots_.push_back(slots_.size());
-      slots_.emplace_back();
+      slots_.push_back(std::make_unique<std::optional<T>>());
     }
     const Slot slot = free_slots_.back();
     free_slots_.pop_back();
-    slots_[slot].emplace(std::move(value));
+    slots_[slot]->emplace(std::move(value));
     return slot;
   }
 
   T remove(Slot slot) {
-    T value = std::move(*slots_[slot]);
-    slots_[slot].reset();
-    free_slots_.push_back(slot);
+    T value = std::move((*this)[slot]);
+    erase(slot);
     return value;
   }
 
-  T& operator[](Slot slot) { return *slots_[slot]; }
-  const T& operator[](Slot slot) const { return *slots_[slot]; }
+  void erase(Slot slot) {
+    slots_[slot]->reset();
+    free_slots_.push_back(slot);
+  }
+
+  T& operator[](Slot slot) { return **slots_[slot]; }
+  const T& operator[](Slot slot) const { return **slots_[slot]; }
   size_t size() const { return slots_.size() - free_slots_.size(); }
 
   std::vector<Slot> list_slots() const {
     std::vector<Slot> result;
     for (Slot slot = 0; slot < slots_.size(); ++slot) {
-      if (slots_[slot]) result.push_back(slot);
+      if (slots_[slot]->has_value()) result.push_back(slot);
     }
     return result;
   }
 
  private:
-  std::deque<std::optional<T>> slots_;
+  std::vector<std::unique_ptr<std::optional<T>>> slots_;
   std::vector<Slot> free_slots_;
 };
 
