@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/bytes.h"
@@ -56,6 +57,17 @@ class Stream {
   virtual void reserve_output(size_t /*size_bytes*/) {}
   // As write(), but may keep a reference instead of a copy, so nobody may modify `buffer` again.
   virtual void write_buffer(const Buffer& buffer) { write(buffer.bytes()); }
+  // An in-process stream passes buffers by reference beside its bytes, as a Unix socket passes
+  // descriptors. attach_buffers() attaches them to the last byte written, which must have been
+  // written in the same callback. Nobody may modify them again.
+  virtual bool can_attach_buffers() const { return false; }
+  virtual void attach_buffers(std::span<const Buffer> /*buffers*/) {}
+  // For handle_input(), after each message: appends to `buffers` those attached to the input before
+  // its last `unconsumed_bytes`.
+  virtual void take_attached_buffers(size_t /*unconsumed_bytes*/,
+                                     std::vector<Buffer>& /*buffers*/) {}
+  // Marks the packets that a TCP stream sends. `dscp` is 0 to 63.
+  virtual void set_dscp(int /*dscp*/) {}
   virtual size_t get_queued_bytes() const = 0;
   // Returns true if the peer's host has not acknowledged all output. The stream's destruction then
   // discards that output, which would otherwise still be retransmitted.

@@ -7,6 +7,8 @@
 #include <array>
 #include <system_error>
 
+#include "network/sockets.h"
+
 namespace remora {
 namespace {
 
@@ -72,6 +74,11 @@ void SocketStream::write_buffer(const Buffer& buffer) {
   }
 }
 
+void SocketStream::set_dscp(int dscp) {
+  dscp_ = dscp;
+  if (socket_.is_open()) set_socket_dscp(socket_, dscp);
+}
+
 size_t SocketStream::get_queued_bytes() const {
   return unencrypted_output_.get_size_bytes() + socket_output_.get_size_bytes();
 }
@@ -103,6 +110,7 @@ void SocketStream::adopt_connection(Connection connection) {
   socket_ = std::move(connection.socket);
   registration_ = std::move(connection.registration);
   peer_ = std::move(connection.peer);
+  if (dscp_ != 0) set_socket_dscp(socket_, dscp_);
   if (connection.ssl != nullptr) tls_.emplace(std::move(connection.ssl));
   watch_socket();
 }

@@ -43,6 +43,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   void start(StreamHandler& handler) override;
   void write(Bytes bytes) override;
   void write_buffer(const Buffer& buffer) override;
+  void set_dscp(int dscp) override;
   size_t get_queued_bytes() const override;
   bool prepare_reset() override;
   void pause_input() override;
@@ -94,6 +95,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   FileDescriptor socket_;
   RevocationList::Registration registration_;
   PeerIdentity peer_;
+  int dscp_ = 0;
   uint32_t watched_events_ = 0;
 
   InputBuffer input_;

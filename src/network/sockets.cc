@@ -180,6 +180,13 @@ void enlarge_unix_send_buffer(const FileDescriptor& socket) {
   set_option(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
 }
 
+// An IPv6 socket uses IP_TOS for a peer with IPv4. An IPv4 socket rejects IPV6_TCLASS.
+void set_socket_dscp(const FileDescriptor& socket, int dscp) {
+  const int traffic_class = dscp << 2;
+  set_option(socket, IPPROTO_IP, IP_TOS, traffic_class);
+  setsockopt(socket.get(), IPPROTO_IPV6, IPV6_TCLASS, &traffic_class, sizeof traffic_class);
+}
+
 std::string get_local_address(int socket) { return query_tcp_address(socket, getsockname); }
 
 std::string get_peer_address(int socket) { return query_tcp_address(socket, getpeername); }

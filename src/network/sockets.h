@@ -27,7 +27,8 @@ absl::StatusOr<std::pair<FileDescriptor, FileDescriptor>> open_socket_pair();
 // do not inherit this from their listener.
 void enlarge_unix_send_buffer(const FileDescriptor& socket);
 
-// These two take TCP sockets.
+// These three take TCP sockets.
+void set_socket_dscp(const FileDescriptor& socket, int dscp);
 std::string get_local_address(int socket);
 std::string get_peer_address(int socket);
 
