@@ -143,14 +143,16 @@ class Channel::Connection final : public StreamHandler,
     const std::shared_ptr<Connection> self = shared_from_this();
     has_received_input_ = true;
     Bytes remaining = input;
-    while (!is_shut_down_ && dispatch_frame(remaining)) {
+    // A callback may close the stream, and open another one.
+    const uint64_t close_count = close_count_;
+    while (close_count_ == close_count && dispatch_frame(remaining)) {
     }
     return input.size() - remaining.size();
   }
 
   // Returns false if the frame is incomplete or the connection has failed.
   bool dispatch_frame(Bytes& input) {
-    absl::StatusOr<std::optional<Frame>> result = consume_frame(input);
+    absl::StatusOr<std::optional<Frame>> result = consume_frame(input, *stream_, reply_buffers_);
     if (!result.ok()) {
       fail_all_calls(set_message(result.status(),
                                  "malformed reply: " + std::string(result.status().message())));
@@ -219,6 +221,7 @@ class Channel::Connection final : public StreamHandler,
   // Returns the pending calls in call order, so that even their destruction is deterministic.
   std::vector<PendingCall> close_stream() {
     stream_.reset();
+    ++close_count_;
     clock_sample_.reset();
     failure_timer_.cancel();
     std::vector<RequestId> request_ids;
@@ -236,11 +239,13 @@ class Channel::Connection final : public StreamHandler,
   const std::string peer_name_;
   StreamFactory open_stream_;
   std::unique_ptr<Stream> stream_;
+  std::vector<Buffer> reply_buffers_;  // Of the frame that is being dispatched.
   absl::flat_hash_map<RequestId, PendingCall> calls_;
   std::optional<ClockSample> clock_sample_;  // From the current stream.
   RequestId last_request_id_;
   RequestId highest_answered_id_;
   Timer failure_timer_;  // With a stream: the keepalive interval. Without: kUnknownAddressDelay.
+  uint64_t close_count_ = 0;
   int silent_intervals_ = 0;
   bool has_received_input_ = false;
   bool is_shut_down_ = false;

@@ -27,8 +27,11 @@ absl::Status check_frame_size(Payload payload) {
 }
 
 void write_frame(Stream& stream, const Frame& frame) {
-  const auto& [body, data, data_buffers] = frame.payload;
-  const size_t data_bytes = frame.payload.count_data_bytes();
+  const auto& [body, data, data_buffers, may_stay_scattered] = frame.payload;
+  const bool is_attached = !data_buffers.empty() &&
+                           (data_buffers.size() == 1 || may_stay_scattered) &&
+                           stream.can_attach_buffers();
+  const size_t data_bytes = is_attached ? 0 : frame.payload.count_data_bytes();
   REMORA_CHECK(check_sizes(body.size(), data_bytes).ok());
   FrameHeader header{.version = kFormatVersion,
                      .kind = frame.kind,
@@ -40,7 +43,8 @@ void write_frame(Stream& stream, const Frame& frame) {
   stream.reserve_output(sizeof header + body.size() + data_bytes);
   stream.write(view_struct(header));
   if (!body.empty()) stream.write(body);
-  if (!data.empty()) stream.write(data);
+  if (is_attached) return stream.attach_buffers(data_buffers);
+  if (!data.empty() && data_buffers.empty()) stream.write(data);
   for (const Buffer& buffer : data_buffers) stream.write_buffer(buffer);
 }
 
@@ -73,6 +77,19 @@ absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input) {
   }
   input = remaining.subspan(payload_bytes);
   return Frame{header->kind, header->code, RequestId(header->request_id), payload};
+}
+
+absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input, Stream& stream,
+                                                   std::vector<Buffer>& buffers) {
+  buffers.clear();
+  absl::StatusOr<std::optional<Frame>> result = consume_frame(input);
+  if (!result.ok()) return result;
+  if (std::optional<Frame>& frame = *result) {
+    stream.take_attached_buffers(input.size(), buffers);
+    frame->payload.data_buffers = buffers;
+    if (buffers.size() == 1) frame->payload.data = buffers[0].bytes();
+  }
+  return result;
 }
 
 void write_error(Stream& stream, FrameKind kind, RequestId request_id, const absl::Status& error) {

@@ -27,11 +27,19 @@ using RequestId = StrongInteger<struct RequestIdTag>;
 struct Payload {
   Bytes body;
   Bytes data{};  // Has its own per-block checksums, so the frame's checksum omits it.
-  // A sender may give the data as buffers that never change again instead, to save a copy.
+  // A sender may give the data as buffers that never change again, to save a copy; `data` is then
+  // ignored. A receiver in the same process gets a single buffer in both fields.
   std::span<const Buffer> data_buffers{};
+  // Such a receiver then gets several buffers by reference too, and an empty `data`.
+  bool may_stay_scattered = false;
+
+  // Returns the received `data`, aligned for O_DIRECT. Copies it unless it came as one buffer.
+  Buffer share_data() const {
+    return data_buffers.size() == 1 ? data_buffers[0] : Buffer::copy_from(data);
+  }
 
   size_t count_data_bytes() const {
-    size_t size_bytes = data.size();
+    size_t size_bytes = data_buffers.empty() ? data.size() : 0;
     for (const Buffer& buffer : data_buffers) size_bytes += buffer.size();
     return size_bytes;
   }
@@ -71,6 +79,10 @@ void write_frame(Stream& stream, const Frame& frame);
 // Removes one frame from the front of `input`; its payload refers to `input`'s memory. Returns
 // nothing if the frame is incomplete. After an error the connection must be closed.
 absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input);
+// The same for the rest of the input that `stream` has presented. The payload may also refer to
+// `buffers`, whose contents it replaces.
+absl::StatusOr<std::optional<Frame>> consume_frame(Bytes& input, Stream& stream,
+                                                   std::vector<Buffer>& buffers);
 
 // For a frame of kind kFailure or kRejection. An error above kMaxFrameBytes is truncated.
 void write_error(Stream& stream, FrameKind kind, RequestId request_id, const absl::Status& error);

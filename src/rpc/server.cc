@@ -58,7 +58,8 @@ class ServerConnection final : public StreamHandler,
       stream_->pause_input();
       return false;
     }
-    const absl::StatusOr<std::optional<Frame>> result = consume_frame(input);
+    const absl::StatusOr<std::optional<Frame>> result =
+        consume_frame(input, *stream_, request_buffers_);
     if (!result.ok()) {
       reject_connection(result.status());
       return false;
@@ -111,6 +112,7 @@ class ServerConnection final : public StreamHandler,
 
   Server& server_;  // Valid while `stream_` is set.
   std::unique_ptr<Stream> stream_;
+  std::vector<Buffer> request_buffers_;  // Of the frame that is being dispatched.
   std::optional<Route> route_;
   size_t unanswered_call_count_ = 0;
   bool is_paused_ = false;

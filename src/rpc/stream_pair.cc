@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/priority_mutex.h"
 #include "base/ring_buffer.h"
 
 namespace remora::rpc {
@@ -10,10 +11,26 @@ namespace {
 
 class PipeStream;
 
+struct Segment {
+  Buffer bytes;
+  size_t total_bytes = 0;  // Includes the attached buffers.
+};
+
+struct AttachedBuffer {
+  uint64_t position = 0;  // The number of bytes that had been written to the stream.
+  Buffer buffer;
+};
+
+template <class T>
+void move_elements(RingBuffer<T>& source, RingBuffer<T>& destination) {
+  while (!source.empty()) destination.push_back(source.pop_front());
+}
+
 // What one end receives from the other. Shared by both, and by a pending notification.
 struct Inbox {
-  std::mutex mutex;
-  RingBuffer<Buffer> segments;
+  PriorityMutex mutex;
+  RingBuffer<Segment> segments;
+  RingBuffer<AttachedBuffer> buffers;
   bool is_peer_closed = false;
   bool is_output_drained = false;
   bool has_long_queue = false;  // Since `segments` was last empty.
@@ -62,6 +79,8 @@ class PipeStream final : public Stream {
     reserve_output(bytes.size());
     copy_bytes(bytes, output_.data() + output_end_);
     output_end_ += bytes.size();
+    output_position_ += bytes.size();
+    unflushed_bytes_ += bytes.size();
     if (std::exchange(is_flush_scheduled_, true)) return;
     loop_->defer(lifetime_.guard([this] {
       is_flush_scheduled_ = false;
@@ -69,8 +88,25 @@ class PipeStream final : public Stream {
     }));
   }
 
+  bool can_attach_buffers() const override { return true; }
+
+  void attach_buffers(std::span<const Buffer> buffers) override {
+    for (const Buffer& buffer : buffers) {
+      output_buffers_.push_back({output_position_, buffer});
+      unflushed_bytes_ += buffer.size();
+    }
+    if (unflushed_bytes_ >= kPipeSegmentBytes / 2) flush_output();
+  }
+
+  void take_attached_buffers(size_t unconsumed_bytes, std::vector<Buffer>& buffers) override {
+    while (!input_buffers_.empty() &&
+           input_buffers_.front().position <= input_position_ - unconsumed_bytes) {
+      buffers.push_back(input_buffers_.pop_front().buffer);
+    }
+  }
+
   size_t get_queued_bytes() const override {
-    return output_end_ - output_begin_ + peer_inbox_->queued_bytes.load(std::memory_order_relaxed);
+    return unflushed_bytes_ + peer_inbox_->queued_bytes.load(std::memory_order_relaxed);
   }
 
   void pause_input() override { is_paused_ = true; }
@@ -114,15 +150,18 @@ class PipeStream final : public Stream {
   void flush_output() {
     const size_t size_bytes = output_end_ - output_begin_;
     if (size_bytes == 0) return;
-    Buffer segment = output_.slice(std::exchange(output_begin_, output_end_), size_bytes);
+    const size_t total_bytes = std::exchange(unflushed_bytes_, 0);
+    Segment segment{output_.slice(std::exchange(output_begin_, output_end_), size_bytes),
+                    total_bytes};
     const std::scoped_lock lock(peer_inbox_->mutex);
     peer_inbox_->segments.push_back(std::move(segment));
-    peer_inbox_->has_long_queue |= (peer_inbox_->queued_bytes += size_bytes) >= kPipeSegmentBytes;
+    move_elements(output_buffers_, peer_inbox_->buffers);
+    peer_inbox_->has_long_queue |= (peer_inbox_->queued_bytes += total_bytes) >= kPipeSegmentBytes;
     notify_reader(peer_inbox_);
   }
 
   // Any call of the handler may destroy this stream, but not the inbox.
-  void deliver_events(std::unique_lock<std::mutex> lock) {
+  void deliver_events(std::unique_lock<PriorityMutex> lock) {
     bool is_alive = true;
     auto confirm_alive = lifetime_.guard([&] { is_alive = true; });
     const auto run_unlocked = [&](const auto& function) {
@@ -144,14 +183,16 @@ class PipeStream final : public Stream {
     for (size_t delivered_bytes = 0; !is_paused_ && !inbox_->segments.empty();) {
       if (delivered_bytes >= kPipeSegmentBytes / 2)
         return notify_reader(inbox_, /*may_defer=*/false);
-      const Buffer segment = inbox_->segments.pop_front();
-      inbox_->queued_bytes -= segment.size();
-      delivered_bytes += segment.size();
+      Segment segment = inbox_->segments.pop_front();
+      move_elements(inbox_->buffers, input_buffers_);
+      inbox_->queued_bytes -= segment.total_bytes;
+      delivered_bytes += segment.total_bytes;
+      input_position_ += segment.bytes.size();
       const bool is_drained =
           inbox_->segments.empty() && std::exchange(inbox_->has_long_queue, false);
       if (!run_unlocked([&] {
             if (is_drained) report_drain();
-            present_input(segment);
+            present_input(std::move(segment.bytes));
           })) {
         return;
       }
@@ -188,11 +229,16 @@ class PipeStream final : public Stream {
   const PeerIdentity peer_;
   StreamHandler* handler_ = nullptr;
   Buffer unconsumed_;
+  uint64_t input_position_ = 0;  // Of the end of the presented input.
+  RingBuffer<AttachedBuffer> input_buffers_;
   bool is_paused_ = false;
   bool is_resumed_ = false;
   Buffer output_;  // The peer may be reading the bytes before `output_begin_`.
   size_t output_begin_ = 0;
   size_t output_end_ = 0;
+  uint64_t output_position_ = 0;
+  RingBuffer<AttachedBuffer> output_buffers_;
+  size_t unflushed_bytes_ = 0;  // Includes `output_buffers_`.
   bool is_flush_scheduled_ = false;
   Lifetime lifetime_;
 };

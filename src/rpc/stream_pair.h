@@ -10,9 +10,9 @@
 namespace remora::rpc {
 
 // Returns the two ends of an in-process connection; each reports `peer` as its peer. Both belong to
-// `loop` until they are detached. Bytes are copied once. On one loop they are delivered in the
-// iteration that wrote them; between two, an iteration's output is one message.
-// handle_output_drained() follows only a queue of kPipeSegmentBytes or more.
+// `loop` until they are detached. Bytes are copied once, and attached buffers never. On one loop
+// they are delivered in the iteration that wrote them; between two, an iteration's output is one
+// message. handle_output_drained() follows only a queue of kPipeSegmentBytes or more.
 std::pair<std::unique_ptr<Stream>, std::unique_ptr<Stream>> create_stream_pair(
     EventLoop& loop, const PeerIdentity& peer);
 

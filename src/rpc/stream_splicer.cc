@@ -11,15 +11,27 @@ struct Side final : StreamHandler {
   size_t handle_input(Bytes input) override {
     Bytes remaining = input;
     while (opposite->stream->get_queued_bytes() < Server::kMaxQueuedBytes) {
-      const Bytes start = remaining;
-      const absl::StatusOr<std::optional<Frame>> frame = consume_frame(remaining);
-      if (!frame.ok()) remaining = {};  // The reader reports the error.
-      if (remaining.size() == start.size()) return input.size() - remaining.size();
-      opposite->stream->write(start.first(start.size() - remaining.size()));
+      const auto result = consume_frame(remaining, *stream, buffers);
+      if (!result.ok()) {
+        opposite->stream->write(remaining);  // The reader reports the error.
+        return input.size();
+      }
+      const std::optional<Frame>& frame = *result;
+      if (!frame) return input.size() - remaining.size();
+      forward_frame(*frame);
     }
     is_paused = true;
     stream->pause_input();
     return input.size() - remaining.size();
+  }
+
+  // Blocks continue in an aligned buffer, which the reader can write to its device.
+  void forward_frame(Frame frame) {
+    if (buffers.empty() && frame.payload.data.size() >= kBlockBytes) {
+      buffers.push_back(frame.payload.share_data());
+      frame.payload.data_buffers = buffers;
+    }
+    write_frame(*opposite->stream, frame);
   }
 
   void handle_output_drained() override {
@@ -29,6 +41,7 @@ struct Side final : StreamHandler {
   void handle_close(absl::Status /*reason*/) override { std::exchange(destroy_splice, {})(); }
 
   std::unique_ptr<Stream> stream;
+  std::vector<Buffer> buffers;  // Of the frame that is being forwarded.
   Side* opposite = nullptr;
   Callback<void()> destroy_splice;
   bool is_paused = false;

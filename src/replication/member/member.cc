@@ -73,7 +73,13 @@ void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
   note_commit_epoch(header.sender_epoch);
   replica_.commit(header.sender_epoch, header.commit_point);
   const auto slot = pending_appends_.insert(std::move(responder));
+  if (!payload.data_buffers.empty()) payload.data = {};
   for (bool is_last = false; !is_last;) {
+    // An owner in this process passes one buffer for each record with data.
+    if (payload.data.empty() && !payload.data_buffers.empty()) {
+      payload.data = payload.data_buffers.front().bytes();
+      payload.data_buffers = payload.data_buffers.subspan(1);
+    }
     const Bytes data = payload.data;
     const auto record =
         RecordDescriptor::consume(payload.body, payload.data, get_info().chunk_count);
@@ -160,8 +166,10 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
               context_.copy_rate.record_guest_request(start_time);
               context_.read_latency.record_request(start_time, context_.host.loop.get_time());
             }
-            responder.reply({view_struct(ReadReply{std::ranges::max(result.versions), is_shared}),
-                             result.data});
+            responder.reply(
+                {.body = view_struct(ReadReply{std::ranges::max(result.versions), is_shared}),
+                 .data = result.data,
+                 .data_buffers = result.buffers});
           }));
 }
 

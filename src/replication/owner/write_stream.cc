@@ -169,12 +169,13 @@ void WriteStream::send_batch(MemberLink& link) {
   }
   session.unanswered_count += batch.record_count;
   session.unanswered_bytes += batch.cost_bytes;
-  link.channel->call_raw(rpc::kAppend, {.body = batch_body_, .data_buffers = batch_data_},
-                         rpc::kNoTimeout,
-                         link.session_lifetime.guard(
-                             [this, &link, batch](const absl::Status& status, rpc::Payload reply) {
-                               handle_reply(link, batch, status, reply.body);
-                             }));
+  link.channel->call_raw(
+      rpc::kAppend, {.body = batch_body_, .data_buffers = batch_data_, .may_stay_scattered = true},
+      rpc::kNoTimeout,
+      link.session_lifetime.guard(
+          [this, &link, batch](const absl::Status& status, rpc::Payload reply) {
+            handle_reply(link, batch, status, reply.body);
+          }));
   batch_body_.clear();
   batch_data_.clear();
 }

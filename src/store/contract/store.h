@@ -69,6 +69,7 @@ struct BlockData {
   std::span<const Sequence> versions;   // One per block; zero if it was never written.
   std::span<const uint32_t> checksums;  // One per block; zero if it has no stored data.
   uint64_t stored_mask = 0;             // Bit i is set if block i has stored data.
+  std::span<const Buffer> buffers{};    // One with `data`. The receiver may keep a reference.
 };
 
 struct Release {

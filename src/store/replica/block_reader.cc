@@ -228,13 +228,14 @@ void BlockReader::fail_read(ReadIterator read, IoError error) {
   device_.defer([this, read, error] { finish_read(read, error, {}); });
 }
 
-void BlockReader::finish_read(ReadIterator read, IoError error, const BlockData& data) {
+void BlockReader::finish_read(ReadIterator read, IoError error, BlockData data) {
   if (read->priority == ReadPriority::kBackground) {
     device_.get_background_queue().finish_request(read->blocks.size() * kBlockBytes);
   }
   error = replicas_.check_replica(read->replica_key, error);
   ReadCallback done = std::move(read->done);
   const Buffer buffer = std::move(read->buffer);
+  data.buffers = {&buffer, 1};
   reads_.erase(read);
   done(error, error == IoError::kNone ? data : BlockData());
 }

@@ -67,7 +67,7 @@ class BlockReader {
   void report_damage(ReadIterator read, uint64_t damaged_mask);
   void report_damaged_versions(ReadIterator read, uint64_t damaged_mask);
   void fail_read(ReadIterator read, IoError error);
-  void finish_read(ReadIterator read, IoError error, const BlockData& data);
+  void finish_read(ReadIterator read, IoError error, BlockData data);
 
   Device& device_;
   Geometry geometry_;
