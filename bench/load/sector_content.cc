@@ -17,6 +17,18 @@ uint64_t mix_bits(uint64_t value) {
   return static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product);
 }
 
+// Calls visit(offset_bytes, word) for each word that follows the identity.
+template <class Visit>
+void visit_words(const SectorIdentity& identity, Visit visit) {
+  uint64_t counter = mix_bits(mix_bits(mix_bits(identity.volume_tag) + identity.sector_index) +
+                              identity.write_number.value());
+#pragma clang loop unroll(full)
+  for (size_t offset = sizeof(identity); offset < kSectorBytes; offset += sizeof(uint64_t)) {
+    counter += kIncrement;
+    visit(offset, mix_bits(counter));
+  }
+}
+
 }  // namespace
 
 void generate_sector(const SectorIdentity& identity, MutableBytes sector) {
@@ -26,23 +38,27 @@ void generate_sector(const SectorIdentity& identity, MutableBytes sector) {
     return;
   }
   std::memcpy(sector.data(), &identity, sizeof(identity));
-  uint64_t counter = mix_bits(mix_bits(mix_bits(identity.volume_tag) + identity.sector_index) +
-                              identity.write_number.value());
-  for (size_t offset = sizeof(identity); offset < kSectorBytes; offset += sizeof(uint64_t)) {
-    counter += kIncrement;
-    const uint64_t word = mix_bits(counter);
+  visit_words(identity, [sector](size_t offset, uint64_t word) {
     std::memcpy(&sector[offset], &word, sizeof(word));
-  }
+  });
 }
 
 std::optional<SectorIdentity> identify_sector(Bytes sector) {
   REMORA_CHECK_EQ(sector.size(), kSectorBytes);
   SectorIdentity identity;
   std::memcpy(&identity, sector.data(), sizeof(identity));
-  std::array<std::byte, kSectorBytes> expected;
-  generate_sector(identity, expected);
-  if (std::memcmp(sector.data(), expected.data(), kSectorBytes) != 0) return std::nullopt;
-  return identity;
+  uint64_t difference = 0;
+  if (identity == SectorIdentity{}) {
+    static constexpr std::array<std::byte, kSectorBytes> kZeros{};
+    if (std::memcmp(sector.data(), kZeros.data(), kSectorBytes) != 0) return std::nullopt;
+  } else {
+    visit_words(identity, [&](size_t offset, uint64_t expected) {
+      uint64_t word = 0;
+      std::memcpy(&word, &sector[offset], sizeof(word));
+      difference |= word ^ expected;
+    });
+  }
+  return difference == 0 ? std::optional(identity) : std::nullopt;
 }
 
 }  // namespace remora::bench

@@ -33,6 +33,13 @@ Span get_sector_data(Span data, ByteRange range, uint64_t sector_index) {
   return data.subspan((sector_index - range.get_first_sector()) * kSectorBytes, kSectorBytes);
 }
 
+absl::Status make_read_error(uint64_t sector_index, std::string_view content,
+                             const RegisterHistory& history, Tick start) {
+  return absl::DataLossError(fmt::format(
+      "wrong read at offset={}: {}; expected write_number in [{}], where 0 is zeros",
+      sector_index * kSectorBytes, content, fmt::join(history.get_allowed_values(start), ", ")));
+}
+
 void append_sector(std::vector<VolumeSnapshot::Extent>& extents, uint64_t sector_index,
                    const std::vector<WriteNumber>& write_numbers) {
   if (!extents.empty()) {
@@ -68,21 +75,35 @@ void VolumeModel::update_sector(uint64_t sector_index, uint64_t& entry, Update& 
   }
 }
 
-// Calls update(sector_index, history) for each sector.
+VolumeModel::SectorTable& VolumeModel::split_block(uint64_t& entry) {
+  if (is_table_entry(entry)) return sector_tables_[entry];
+  const uint64_t common_entry = std::exchange(entry, sector_tables_.allocate_entry() | kTableFlags);
+  SectorTable& sectors = sector_tables_[entry];
+  sectors.fill(common_entry);
+  if ((common_entry & kIndexFlag) == 0) return sectors;
+  for (uint64_t& sector : std::span(sectors).subspan(1)) {
+    sector = histories_.allocate_entry();
+    histories_[sector] = histories_[common_entry];
+  }
+  return sectors;
+}
+
+// Calls update(sector_index, history) for each sector. A block's sectors share one history, and one
+// call, for as long as every request has covered all of them, and every read has found them equal.
 template <class Update>
-void VolumeModel::update_sectors(ByteRange range, Update update) {
+void VolumeModel::update_sectors(ByteRange range, Update update, bool is_uniform) {
   for (uint64_t index = range.get_first_sector(); index < range.get_end_sector();) {
     const auto block = block_entries_.try_emplace(index / kBlockSectorCount, 0).first;
     uint64_t& entry = block->second;
-    if ((entry & kIndexFlag) == 0) {
-      const uint64_t write_number = std::exchange(entry, sector_tables_.allocate_entry());
-      sector_tables_[entry].fill(write_number);
-    }
-    SectorTable& sectors = sector_tables_[entry];
     const uint64_t end = std::min(range.get_end_sector(), (block->first + 1) * kBlockSectorCount);
-    for (; index < end; ++index) update_sector(index, sectors[index % kBlockSectorCount], update);
-    if (std::ranges::count(sectors, sectors[0]) != std::ssize(sectors)) continue;
-    sector_tables_.release_entry(std::exchange(entry, sectors[0]));
+    if (is_uniform && end - index == kBlockSectorCount && !is_table_entry(entry)) {
+      update_sector(std::exchange(index, end), entry, update);
+    } else {
+      SectorTable& sectors = split_block(entry);
+      for (; index < end; ++index) update_sector(index, sectors[index % kBlockSectorCount], update);
+      if (std::ranges::count(sectors, sectors[0]) != std::ssize(sectors)) continue;
+      sector_tables_.release_entry(std::exchange(entry, sectors[0]));
+    }
     if (entry == 0) block_entries_.erase(block);
   }
 }
@@ -139,15 +160,36 @@ Tick VolumeModel::begin_read(ByteRange range) {
 }
 
 absl::Status VolumeModel::check_read(ByteRange range, Tick start, Bytes data) {
+  // Those of the sectors before the first one with invalid content. They need no lock.
+  thread_local std::vector<WriteNumber> values;
+  values.clear();
+  absl::Status content_status;
+  bool is_uniform = true;
+  for (uint64_t index = range.get_first_sector(); index < range.get_end_sector(); ++index) {
+    const auto value = decode_sector(index, get_sector_data(data, range, index));
+    if (!value.ok()) {
+      content_status = value.status();
+      is_uniform = false;
+      break;
+    }
+    is_uniform &= values.empty() || index % kBlockSectorCount == 0 || *value == values.back();
+    values.push_back(*value);
+  }
   const SpinLockGuard lock(is_locked_);
   ++now_;
   absl::Status status;
-  update_sectors(range, [&](uint64_t index, RegisterHistory& history) {
-    if (status.ok()) {
-      status = check_sector(index, history, start, get_sector_data(data, range, index));
+  const auto check_sector = [&](uint64_t index, RegisterHistory& history) {
+    const uint64_t value_index = index - range.get_first_sector();
+    if (status.ok() && value_index == values.size()) {
+      status = make_read_error(index, std::string(content_status.message()), history, start);
+    } else if (status.ok() && !history.accept_read(start, values[value_index], now_)) {
+      const char* kind = values[value_index] > get_write_number(now_) ? "unsent" : "stale";
+      status = make_read_error(index, fmt::format("{} write_number={}", kind, values[value_index]),
+                               history, start);
     }
     history.end_read(start);
-  });
+  };
+  update_sectors(range, check_sector, is_uniform);
   return status;
 }
 
@@ -163,7 +205,7 @@ VolumeSnapshot VolumeModel::take_snapshot() const {
   for (const auto& [block_index, block_entry] : block_entries_) {
     for (uint64_t index = 0; index < kBlockSectorCount; ++index) {
       const uint64_t entry =
-          (block_entry & kIndexFlag) == 0 ? block_entry : sector_tables_[block_entry][index];
+          is_table_entry(block_entry) ? sector_tables_[block_entry][index] : block_entry;
       if (entry == 0) continue;
       if ((entry & kIndexFlag) == 0) {
         write_numbers.assign(1, WriteNumber(entry));
@@ -181,29 +223,19 @@ size_t VolumeModel::get_block_count() const {
   return block_entries_.size();
 }
 
-absl::Status VolumeModel::check_sector(uint64_t sector_index, RegisterHistory& history, Tick start,
-                                       Bytes sector) const {
-  const auto make_error = [&](std::string_view content) {
-    return absl::DataLossError(fmt::format(
-        "wrong read at offset={}: {}; expected write_number in [{}], where 0 is zeros",
-        sector_index * kSectorBytes, content, fmt::join(history.get_allowed_values(start), ", ")));
-  };
+absl::StatusOr<WriteNumber> VolumeModel::decode_sector(uint64_t sector_index, Bytes sector) const {
   const std::optional<SectorIdentity> identity = identify_sector(sector);
-  if (!identity) return make_error("corrupt or unknown data");
-  if (*identity != SectorIdentity{}) {
-    if (identity->volume_tag != volume_tag_) {
-      return make_error(
-          fmt::format("data of another volume or run, volume_tag={}", identity->volume_tag));
-    }
-    if (identity->sector_index != sector_index) {
-      return make_error(
-          fmt::format("misplaced data of offset={}", identity->sector_index * kSectorBytes));
-    }
+  if (!identity) return absl::DataLossError("corrupt or unknown data");
+  if (*identity == SectorIdentity{}) return WriteNumber();
+  if (identity->volume_tag != volume_tag_) {
+    return absl::DataLossError(
+        fmt::format("data of another volume or run, volume_tag={}", identity->volume_tag));
   }
-  if (history.accept_read(start, identity->write_number, now_)) return absl::OkStatus();
-  return make_error(fmt::format(
-      "{} write_number={}", identity->write_number > get_write_number(now_) ? "unsent" : "stale",
-      identity->write_number));
+  if (identity->sector_index != sector_index) {
+    return absl::DataLossError(
+        fmt::format("misplaced data of offset={}", identity->sector_index * kSectorBytes));
+  }
+  return identity->write_number;
 }
 
 }  // namespace remora::bench

@@ -70,9 +70,10 @@ class VolumeModel {
   size_t get_block_count() const;
 
  private:
-  // An entry holds a write number, or kIndexFlag plus an index: into sector_tables_ for a block
-  // whose sectors differ or are uncertain, and into histories_ for an uncertain sector.
+  // An entry holds a write number; or kIndexFlag plus an index into histories_, if the content is
+  // uncertain; or kTableFlags plus an index into sector_tables_, for a block whose sectors differ.
   static constexpr uint64_t kIndexFlag = uint64_t{1} << 63;
+  static constexpr uint64_t kTableFlags = uint64_t{3} << 62;
   static constexpr uint64_t kBlockSectorCount = kBlockBytes / kSectorBytes;
   using SectorTable = std::array<uint64_t, kBlockSectorCount>;
 
@@ -90,8 +91,8 @@ class VolumeModel {
       return entry;
     }
     void release_entry(uint64_t entry) { free_entries_.push_back(entry); }
-    Element& operator[](uint64_t entry) { return elements_[entry & ~kIndexFlag]; }
-    const Element& operator[](uint64_t entry) const { return elements_[entry & ~kIndexFlag]; }
+    Element& operator[](uint64_t entry) { return elements_[entry & ~kTableFlags]; }
+    const Element& operator[](uint64_t entry) const { return elements_[entry & ~kTableFlags]; }
 
    private:
     std::deque<Element> elements_;
@@ -104,9 +105,10 @@ class VolumeModel {
   template <class Update>
   void update_sector(uint64_t sector_index, uint64_t& entry, Update& update);
   template <class Update>
-  void update_sectors(ByteRange range, Update update);
-  absl::Status check_sector(uint64_t sector_index, RegisterHistory& history, Tick start,
-                            Bytes sector) const;
+  void update_sectors(ByteRange range, Update update, bool is_uniform = true);
+  static bool is_table_entry(uint64_t entry) { return (entry & kTableFlags) == kTableFlags; }
+  SectorTable& split_block(uint64_t& entry);
+  absl::StatusOr<WriteNumber> decode_sector(uint64_t sector_index, Bytes sector) const;
 
   const uint64_t size_bytes_;
   const uint64_t volume_tag_;
