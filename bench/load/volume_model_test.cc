@@ -88,6 +88,17 @@ TEST_F(VolumeModelTest, RejectsTheOldValueAfterAReadSawTheWriteInFlight) {
   EXPECT_THAT(check_read(kFirstBlock, zeros), HasSubstr("stale"));
 }
 
+TEST_F(VolumeModelTest, TracksSectorsSeparatelyAfterAReadSawPartOfAWriteInFlight) {
+  const StartedWrite write = begin_write(kFirstBlock);
+  Data torn = zeros;
+  copy_bytes(Bytes(write.data).last(kSectorBytes), &torn[kBlockBytes - kSectorBytes]);
+  EXPECT_EQ(check_read(kFirstBlock, torn), "");
+  EXPECT_EQ(check_read(kFirstBlock, torn), "");
+  EXPECT_THAT(check_read(kFirstBlock, zeros), HasSubstr("offset=3584: stale"));
+  end_write(write);
+  EXPECT_THAT(check_read(kFirstBlock, torn), HasSubstr("offset=0: stale"));
+}
+
 TEST_F(VolumeModelTest, KeepsTheOrderOfOverlappingWritesThatAReadRevealed) {
   const StartedWrite first = begin_write(kFirstBlock);
   const StartedWrite second = begin_write(kFirstBlock);
