@@ -82,9 +82,10 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
  private:
   void attach_socket(FileDescriptor socket) {
     connection_.socket = std::move(socket);
-    connection_.ssl = owner_.context_.create_connection();
-    SSL* ssl = connection_.ssl.get();
+    ssl_ = owner_.context_.create_connection();
+    SSL* ssl = ssl_.get();
     REMORA_CHECK(ssl != nullptr && SSL_set_fd(ssl, connection_.socket.get()) == 1);
+    capture_traffic_keys(ssl, connection_.keys);
     if (owner_.revocations_) {
       SSL_set_app_data(ssl, owner_.revocations_.get());
       SSL_set_verify(ssl, SSL_get_verify_mode(ssl), verify_key_is_not_revoked);
@@ -102,7 +103,7 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
 
   // A failed TCP connection surfaces as the error of the first write.
   void handle_events(uint32_t /*events*/) override {
-    SSL* ssl = connection_.ssl.get();
+    SSL* ssl = ssl_.get();
     errno = 0;
     const int result = SSL_do_handshake(ssl);
     const int error_number = errno;
@@ -118,7 +119,9 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
   }
 
   void verify_peer() {
-    const X509* certificate = SSL_get0_peer_certificate(connection_.ssl.get());
+    // A stream without keys would not encrypt.
+    REMORA_CHECK(connection_.keys.sending && connection_.keys.receiving);
+    const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
     connection_.peer = get_certificate_identity(certificate);
     if (request_.expected_peer_name && *request_.expected_peer_name != connection_.peer.name) {
       fail(make_certificate_error(
@@ -157,6 +160,7 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
   std::list<Handshake>::iterator position_;
   Request request_;
   Connection connection_;
+  OpenSslPointer<SSL> ssl_;
   Timer timer_;
 };
 

@@ -48,7 +48,7 @@ SocketStream::State SocketStream::extract_state() {
   reactor_->remove_descriptor(socket_.get(), *this);
   State state{.socket = std::move(socket_)};
   if (input_.get_size_bytes() > 0) append_bytes(input_.share_contents().bytes(), state.input);
-  state.output = socket_output_.extract_contents();
+  state.output = output_.get_queue().extract_contents();
   return state;
 }
 
@@ -79,11 +79,8 @@ void SocketStream::set_dscp(int dscp) {
   if (socket_.is_open()) set_socket_dscp(socket_, dscp);
 }
 
-size_t SocketStream::get_queued_bytes() const {
-  return unencrypted_output_.get_size_bytes() + socket_output_.get_size_bytes();
-}
+size_t SocketStream::get_queued_bytes() const { return output_.get_size_bytes(); }
 
-// The socket stays watched until an event arrives, so a short pause costs no system call.
 bool SocketStream::prepare_reset() {
   if (!socket_.is_open()) return get_queued_bytes() > 0;
   int unacknowledged_bytes = 0;
@@ -93,6 +90,7 @@ bool SocketStream::prepare_reset() {
          setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option) == 0;
 }
 
+// The socket stays watched until an event arrives, so a short pause costs no system call.
 void SocketStream::pause_input() { is_input_paused_ = true; }
 
 void SocketStream::resume_input() {
@@ -111,7 +109,8 @@ void SocketStream::adopt_connection(Connection connection) {
   registration_ = std::move(connection.registration);
   peer_ = std::move(connection.peer);
   if (dscp_ != 0) set_socket_dscp(socket_, dscp_);
-  if (connection.ssl != nullptr) tls_.emplace(std::move(connection.ssl));
+  if (auto& key = connection.keys.sending) output_.start_encryption(*std::move(key));
+  if (auto& key = connection.keys.receiving) decrypter_.emplace(*std::move(key));
   watch_socket();
 }
 
@@ -130,7 +129,7 @@ void SocketStream::attach(EventLoop& loop) {
 void SocketStream::watch_socket() {
   // An NBD client that has shut down only its output still expects replies. A Unix socket reports
   // a full close as EPOLLHUP, whereas TCP cannot tell the two apart.
-  watched_events_ = tls_ ? EPOLLIN | EPOLLRDHUP : EPOLLIN;
+  watched_events_ = decrypter_ ? EPOLLIN | EPOLLRDHUP : EPOLLIN;
   reactor_->add_descriptor(socket_.get(), watched_events_, *this);
   output_state_ = OutputState::kIdle;
   if (get_queued_bytes() > 0) schedule_flush(Reactor::FlushPhase::kShortOutput);
@@ -138,14 +137,13 @@ void SocketStream::watch_socket() {
 
 void SocketStream::handle_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
-    finish_background_send();
     receive_until_closed();
     return;
   }
   if ((events & EPOLLOUT) != 0 && output_state_ == OutputState::kBlocked) {
     schedule_flush(Reactor::FlushPhase::kBulkOutput);
   }
-  if (is_input_paused_ || background_sender_.is_running()) {
+  if (is_input_paused_) {
     update_watched_events(/*should_watch_input=*/false);
   } else if ((events & EPOLLIN) != 0) {
     receive_input();
@@ -175,9 +173,9 @@ void SocketStream::update_watched_events(bool should_watch_input) {
 
 void SocketStream::receive_input() {
   const size_t previous_size_bytes = input_.get_size_bytes();
-  const Buffer ciphertext = tls_ ? Buffer(kBatchBytes) : Buffer();
   const MutableBytes destination =
-      tls_ ? ciphertext.bytes() : input_.reserve_space(kUnixReceiveBytes).first(kUnixReceiveBytes);
+      decrypter_ ? ciphertext_.reserve_space(kBatchBytes).first(kBatchBytes)
+                 : input_.reserve_space(kUnixReceiveBytes).first(kUnixReceiveBytes);
   const size_t max_bytes = quotas_ != nullptr
                                ? quotas_->input.allocate_bytes(reactor_->get_iteration_count())
                                : SIZE_MAX;
@@ -188,8 +186,12 @@ void SocketStream::receive_input() {
     status = absl::UnavailableError(kClosedByPeerMessage);
   } else if (size_bytes < 0) {
     if (errno != EAGAIN) status = absl::UnavailableError(std::generic_category().message(errno));
-  } else if (tls_) {
-    status = tls_->decrypt(ciphertext.bytes().first(size_bytes), input_, socket_output_);
+  } else if (decrypter_) {
+    ciphertext_.extend_contents(size_bytes);
+    Bytes remaining = ciphertext_.get_contents();
+    status = decrypter_->decrypt_records(remaining, input_);
+    ciphertext_.consume(ciphertext_.get_size_bytes() - remaining.size());
+    if (decrypter_->take_update_request()) output_.request_key_update();
   } else {
     input_.extend_contents(size_bytes);
   }
@@ -208,8 +210,7 @@ void SocketStream::deliver_input() {
 
 OutputQueue& SocketStream::prepare_output() {
   if (output_state_ == OutputState::kIdle) schedule_flush(Reactor::FlushPhase::kShortOutput);
-  // Only TLS streams are written before they are connected.
-  return tls_ || !socket_.is_open() ? unencrypted_output_ : socket_output_;
+  return output_.get_queue();
 }
 
 void SocketStream::schedule_flush(Reactor::FlushPhase phase) {
@@ -218,15 +219,25 @@ void SocketStream::schedule_flush(Reactor::FlushPhase phase) {
 }
 
 void SocketStream::flush_output(Reactor::FlushPhase phase) {
-  if (get_queued_bytes() > kMaxInlineOutputBytes && tls_ && socket_output_.get_size_bytes() == 0) {
-    start_background_send(*tls_);
-    return;
-  }
-  if (get_queued_bytes() > kMaxShortOutputBytes && phase == Reactor::FlushPhase::kShortOutput) {
+  if (output_state_ != OutputState::kFlushScheduled) return;
+  output_state_ = OutputState::kIdle;
+  if (output_.is_worker_running()) {
+    output_.pass_queue_to_worker();
+  } else if (get_queued_bytes() > kMaxInlineOutputBytes && decrypter_) {
+    output_.start_worker(*reactor_, socket_.get(), lifetime_.guard([this] {
+      finish_background_send();
+      continue_output();
+    }));
+  } else if (get_queued_bytes() > kMaxShortOutputBytes &&
+             phase == Reactor::FlushPhase::kShortOutput) {
     schedule_flush(Reactor::FlushPhase::kBulkOutput);
-    return;
+  } else {
+    send_output();
+    continue_output();
   }
-  send_output();
+}
+
+void SocketStream::continue_output() {
   update_watched_events(/*should_watch_input=*/(watched_events_ & EPOLLIN) != 0);
   if (output_state_ != OutputState::kIdle) return;
   if (get_queued_bytes() > 0) {
@@ -237,50 +248,20 @@ void SocketStream::flush_output(Reactor::FlushPhase phase) {
 }
 
 void SocketStream::send_output() {
-  if (tls_ && socket_output_.get_size_bytes() == 0 && !encrypt_output(*tls_).ok()) {
-    abort_output();
-    return;
-  }
   const size_t max_bytes = quotas_ != nullptr
                                ? quotas_->output.allocate_bytes(reactor_->get_iteration_count())
                                : SIZE_MAX;
-  const SendResult result = send_batch(socket_.get(), socket_output_, max_bytes);
-  if (result == SendResult::kFailed) {
-    abort_output();
-  } else {
-    output_state_ = result == SendResult::kComplete ? OutputState::kIdle : OutputState::kBlocked;
-  }
+  handle_send_result(output_.send_batch(socket_.get(), max_bytes));
 }
 
-absl::Status SocketStream::encrypt_output(TlsSession& tls) {
-  std::array<iovec, kBatchSegmentCount> vector_storage{};
-  const std::span<iovec> vectors = unencrypted_output_.gather_segments(vector_storage);
-  absl::Status status = tls.encrypt(vectors, socket_output_);
-  unencrypted_output_.consume(count_bytes(vectors));
-  return status;
-}
-
-void SocketStream::start_background_send(TlsSession& tls) {
-  background_sender_.start(*reactor_, tls, socket_.get(), unencrypted_output_,
-                           lifetime_.guard([this] {
-                             finish_background_send();
-                             // The next flush may lend the session to the worker again, before any
-                             // event is handled.
-                             update_watched_events(/*should_watch_input=*/!is_input_paused_);
-                             if (!is_input_paused_ && !is_delivery_scheduled_) receive_input();
-                           }));
+void SocketStream::handle_send_result(SendResult result) {
+  if (result == SendResult::kFailed) abort_output();
+  if (result == SendResult::kBlocked && output_state_ == OutputState::kIdle)
+    output_state_ = OutputState::kBlocked;
 }
 
 void SocketStream::finish_background_send() {
-  if (!background_sender_.is_running()) return;
-  const BackgroundSender::Result result = background_sender_.finish();
-  if (result.has_failed) {
-    abort_output();
-    return;
-  }
-  unencrypted_output_.consume(result.plaintext_bytes);
-  socket_output_.append(view_text(result.unsent_ciphertext));
-  schedule_flush(Reactor::FlushPhase::kShortOutput);
+  if (output_.is_worker_running()) handle_send_result(output_.finish_worker());
 }
 
 // The input side reports the failure, after the data and the TLS alert that the peer sent first.
@@ -291,11 +272,11 @@ void SocketStream::abort_output() {
 
 void SocketStream::discard_output() {
   output_state_ = OutputState::kClosed;
-  unencrypted_output_ = {};
-  socket_output_ = {};
+  output_.discard_contents();
 }
 
 void SocketStream::close_socket() {
+  finish_background_send();
   if (socket_.is_open()) reactor_->remove_descriptor(socket_.get(), *this);
   registration_.reset();
   socket_ = {};

@@ -6,7 +6,7 @@
 #include "network/connection.h"
 #include "network/socket_output.h"
 #include "network/stream_buffers.h"
-#include "network/tls_session.h"
+#include "network/tls_records.h"
 #include "network/transfer_quota.h"
 #include "reactor/reactor.h"
 
@@ -56,8 +56,8 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
  private:
   enum class OutputState : uint8_t {
     kIdle,
-    kFlushScheduled,  // Or left to `background_sender_`.
-    kBlocked,         // Until the socket is connected or writable.
+    kFlushScheduled,
+    kBlocked,  // Until the socket is connected or writable.
     kClosed,
   };
 
@@ -77,10 +77,11 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   OutputQueue& prepare_output();
   void schedule_flush(Reactor::FlushPhase phase);
   void flush_output(Reactor::FlushPhase phase);
-  // Sends one batch. Sets the output state to kIdle if the socket accepted all of it.
+  // Sends one batch. The output state stays kIdle if the socket accepted all of it.
   void send_output();
-  absl::Status encrypt_output(TlsSession& tls);
-  void start_background_send(TlsSession& tls);
+  void handle_send_result(SendResult result);
+  // Sends the rest of the output later, or reports that there is none.
+  void continue_output();
   // Blocks if the worker has not finished yet.
   void finish_background_send();
   void abort_output();
@@ -98,16 +99,15 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   int dscp_ = 0;
   uint32_t watched_events_ = 0;
 
+  std::optional<RecordDecrypter> decrypter_;
+  InputBuffer ciphertext_;  // Between calls, less than a record.
   InputBuffer input_;
   bool is_input_paused_ = false;
   bool is_delivery_scheduled_ = false;
 
-  OutputQueue unencrypted_output_;  // Used only with TLS.
-  OutputQueue socket_output_;
+  SocketOutput output_;
   OutputState output_state_ = OutputState::kBlocked;
 
-  std::optional<TlsSession> tls_;
-  BackgroundSender background_sender_;
   Lifetime lifetime_;  // Reset when the stream closes.
 };
 

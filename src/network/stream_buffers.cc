@@ -41,45 +41,63 @@ void InputBuffer::consume(size_t size_bytes) {
 void OutputQueue::append(Bytes bytes) {
   size_bytes_ += bytes.size();
   while (!bytes.empty()) {
-    if (segments_.empty() || segments_.back().end_offset == segments_.back().storage.size()) {
-      segments_.push_back({Buffer(kSegmentBytes)});
+    if (free_space_.empty()) {
+      storage_ = Buffer(kSegmentBytes);
+      free_space_ = storage_.bytes();
     }
-    Segment& last = segments_.back();
-    const size_t size_bytes = std::min(bytes.size(), last.storage.size() - last.end_offset);
-    std::memcpy(last.storage.data() + last.end_offset, bytes.data(), size_bytes);
-    last.end_offset += size_bytes;
+    if (segments_.empty() || segments_.back().storage.data() != storage_.data()) {
+      segments_.push_back({storage_, free_space_.first(0)});
+    }
+    const size_t size_bytes = std::min(bytes.size(), free_space_.size());
+    std::memcpy(free_space_.data(), bytes.data(), size_bytes);
+    Bytes& last = segments_.back().bytes;
+    last = {last.data(), last.size() + size_bytes};
+    free_space_ = free_space_.subspan(size_bytes);
     bytes = bytes.subspan(size_bytes);
   }
 }
 
 void OutputQueue::append_buffer(const Buffer& buffer) {
-  if (buffer.size() < kSegmentBytes) return append(buffer.bytes());
+  if (buffer.size() < kBlockBytes) return append(buffer.bytes());
   size_bytes_ += buffer.size();
-  for (size_t offset = 0; offset < buffer.size(); offset += kSegmentBytes) {
-    const size_t size_bytes = std::min(kSegmentBytes, buffer.size() - offset);
-    segments_.push_back({buffer.slice(offset, size_bytes), 0, size_bytes});
-  }
+  segments_.push_back({buffer, buffer.bytes()});
 }
 
-std::span<iovec> OutputQueue::gather_segments(std::span<iovec> vectors) const {
-  vectors = vectors.first(std::min(vectors.size(), segments_.size()));
-  for (size_t index = 0; index < vectors.size(); ++index) {
-    const auto& [storage, begin_offset, end_offset] = segments_[index];
-    vectors[index] = {storage.data() + begin_offset, end_offset - begin_offset};
+void OutputQueue::append_queue(OutputQueue& other) {
+  if (segments_.empty()) std::swap(segments_, other.segments_);
+  while (!other.segments_.empty()) segments_.push_back(other.segments_.pop_front());
+  size_bytes_ += std::exchange(other.size_bytes_, 0);
+  other.consume(0);  // Releases its storage.
+}
+
+Bytes OutputQueue::get_first_bytes(size_t max_bytes) const {
+  const Bytes bytes = segments_[0].bytes;
+  return bytes.first(std::min(bytes.size(), max_bytes));
+}
+
+std::span<iovec> OutputQueue::gather_segments(std::span<iovec> vectors, size_t max_bytes) const {
+  size_t count = 0;
+  for (; count < std::min(vectors.size(), segments_.size()) && max_bytes > 0; ++count) {
+    const Bytes bytes = segments_[count].bytes;
+    vectors[count] = {const_cast<std::byte*>(bytes.data()), std::min(bytes.size(), max_bytes)};
+    max_bytes -= vectors[count].iov_len;
   }
-  return vectors;
+  return vectors.first(count);
 }
 
 void OutputQueue::consume(size_t size_bytes) {
   REMORA_CHECK_LE(size_bytes, size_bytes_);
   size_bytes_ -= size_bytes;
   while (size_bytes > 0) {
-    Segment& first = segments_.front();
-    const size_t consumed_bytes = std::min(size_bytes, first.end_offset - first.begin_offset);
-    first.begin_offset += consumed_bytes;
+    Bytes& first = segments_.front().bytes;
+    const size_t consumed_bytes = std::min(size_bytes, first.size());
+    first = first.subspan(consumed_bytes);
     size_bytes -= consumed_bytes;
-    if (first.begin_offset == first.end_offset) segments_.pop_front();
+    if (first.empty()) segments_.pop_front();
   }
+  if (size_bytes_ > 0) return;
+  storage_ = {};
+  free_space_ = {};
 }
 
 std::string OutputQueue::extract_contents() {

@@ -129,7 +129,7 @@ TEST_F(NetworkTest, AcceptsPeerOnlyAfterRevocationsAreLoadedAndUntilItsKeyIsRevo
 }
 
 TEST_F(NetworkTest, KeepsWorkingAcrossKeyUpdates) {
-  const std::string text = make_random_text(TlsSession::kRecordsPerKey + 10);
+  const std::string text = make_random_text(RecordEncrypter::kRecordsPerKey + 10);
   client.attach_stream(client_network->connect(listener->get_address(), "server"));
   ASSERT_TRUE(run_until(*reactor, [&] { return client.stream->get_peer().name == "server"; }));
   for (const char character : text) {

@@ -4,13 +4,13 @@
 
 #include "base/check.h"
 #include "base/status_macros.h"
-#include "tls/fast_cipher.h"
+#include "tls/traffic_key.h"
 
 namespace remora {
 namespace {
 
 OpenSslPointer<SSL_CTX> create_openssl_context() {
-  OpenSslPointer<SSL_CTX> owner(SSL_CTX_new_ex(nullptr, get_fast_cipher_query(), TLS_method()));
+  OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
   REMORA_CHECK(context != nullptr);
   REMORA_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
@@ -23,6 +23,7 @@ OpenSslPointer<SSL_CTX> create_openssl_context() {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // Every peer has the authority's certificate, and parsing it again would slow each handshake.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  enable_key_capture(context);
   return owner;
 }
 
