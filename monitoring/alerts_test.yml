@@ -261,7 +261,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'remora_cluster_host_condition{code="core_wait",host="h"}', values: 0 1x15}
+      - {series: 'remora_cluster_host_condition{code="core_wait",host="h"}', values: _ 1x15}
     alert_rule_test:
       - {alertname: RemoraCoreWait, eval_time: 15m}
       - alertname: RemoraCoreWait
