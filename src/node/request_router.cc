@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "proto/attachments.pb.h"
 #include "proto/backup.pb.h"
+#include "proto/snapshots.pb.h"
 #include "proto/volumes.pb.h"
 #include "rpc/stream_pair.h"
 
@@ -56,7 +57,7 @@ void RequestRouter::add_store_handlers(rpc::Server& server) {
     (add_forwarder(server, methods, forward), ...);
   };
   add_methods(rpc::kHeartbeat, rpc::kReadTail, rpc::kInspectTail, rpc::kFill, rpc::kInspectReplica,
-              rpc::kProbeReplica, rpc::kProbeDevice);
+              rpc::kProbeReplica, rpc::kProbeDevice, rpc::kReadSnapshot);
 }
 
 void RequestRouter::add_volume_handlers(rpc::Server& server) {

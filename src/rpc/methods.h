@@ -17,7 +17,11 @@ class ConfirmMembersRequest;
 class CopyLimits;
 class CountConnectionsRequest;
 class CountConnectionsResponse;
+class CreateSnapshotsRequest;
 class CreateVolumeRequest;
+class CutStepRequest;
+class CutStreamsRequest;
+class CutStreamsResponse;
 class DetachVolumeRequest;
 class DomainReport;
 class DetachVolumeResponse;
@@ -32,6 +36,8 @@ class HostMigrationRequest;
 class HostReadiness;
 class HostReport;
 class HostReportRequest;
+class HostRollbackRequest;
+class HostSnapshotRequest;
 class HostUpdateRequest;
 class InspectReplicaRequest;
 class InspectReplicaResponse;
@@ -42,6 +48,7 @@ class ListEventsRequest;
 class ListEventsResponse;
 class ListHostsRequest;
 class ListHostsResponse;
+class ListSnapshotsRequest;
 class ListVolumesRequest;
 class ListVolumesResponse;
 class MaintenancePlan;
@@ -52,6 +59,8 @@ class PlanMaintenanceRequest;
 class PrepareHandoverRequest;
 class PrepareHandoverResponse;
 class RankVolumesRequest;
+class ReadSnapshotRequest;
+class ReadSnapshotResponse;
 class ReadTailRequest;
 class ReadTailResponse;
 class ReadTapRequest;
@@ -59,11 +68,15 @@ class ReadTapResponse;
 class ReleaseRequest;
 class ReleaseResponse;
 class ReplicaReport;
+class RollbackProgress;
 class SetHostDrainingRequest;
+class SnapshotList;
+class SnapshotRequest;
 class StartMaintenanceRequest;
 class StoreCopyActivity;
 class StoreCopyLimits;
 class StoreRequest;
+class StreamCut;
 class HeartbeatRequest;
 class VerifyVolumeResponse;
 class VolumeActivityRequest;
@@ -194,6 +207,20 @@ inline constexpr Method<proto::StoreRequest, proto::Empty> kDiscardStore{add_dea
 inline constexpr Method<proto::StoreRequest, proto::Empty> kReadmitStore{add_deadline({201, "host readmit-store", kAdministrators})};
 // Succeeds on the leader, without reading etcd.
 inline constexpr Method<proto::Empty, proto::Empty> kCheckLeader{{120, "check leader", kReaders}};
+
+// Snapshots: to a member, between owners, from the placement service to a host, and from the CLI.
+inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshot{{180, "read snapshot", kHosts | kAdministrators, /*tolerates_queueing=*/true}};
+inline constexpr Method<proto::CutStepRequest, proto::StreamCut> kRunCutStep{{181, "run cut step", kHosts}};
+inline constexpr Method<proto::CutStreamsRequest, proto::CutStreamsResponse> kCutStreams{{182, "cut streams", kAdministrators}};
+inline constexpr Method<proto::HostSnapshotRequest, proto::AttachmentInfo> kUpdateSnapshotExport{{183, "update snapshot export", kAdministrators}};
+inline constexpr Method<proto::HostRollbackRequest, proto::RollbackProgress> kHostRollBack{{184, "roll back", kAdministrators}};
+inline constexpr Method<proto::CreateSnapshotsRequest, proto::SnapshotList> kCreateSnapshots{add_deadline({185, "snapshot create", kHypervisors})};
+inline constexpr Method<proto::ListSnapshotsRequest, proto::SnapshotList> kListSnapshots{{186, "snapshot list", kReaders}};
+inline constexpr Method<proto::SnapshotRequest, proto::Empty> kDeleteSnapshot{add_deadline({187, "snapshot delete", kAdministrators})};
+inline constexpr Method<proto::SnapshotRequest, proto::AttachmentInfo> kAttachSnapshot{add_deadline({188, "snapshot attach", kAdministrators})};
+inline constexpr Method<proto::SnapshotRequest, proto::Empty> kDetachSnapshot{add_deadline({189, "snapshot detach", kAdministrators})};
+// Starts or continues the rollback. A caller repeats it until it has finished.
+inline constexpr Method<proto::SnapshotRequest, proto::RollbackProgress> kRollBackVolume{add_deadline({190, "volume rollback", kAdministrators})};
 
 // Monitoring.
 inline constexpr Method<proto::ListEventsRequest, proto::ListEventsResponse> kListEvents{{136, "events", kReaders}};

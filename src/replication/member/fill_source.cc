@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "proto/conversions.h"
+#include "replication/protocol/block_runs.h"
 #include "replication/protocol/wire.h"
 #include "replication/record/replica_report.h"
 
@@ -22,11 +23,15 @@ struct FillSource::Slice {
   CopyThrottle::Priority priority{};
   SequenceSet noted_coverage;
   BlockIndex first_block;
+  BlockIndex requested_end_block;
   BlockIndex end_block;
+  std::optional<Sequence> snapshot;
+  bool includes_history = false;
+  Sequence first_version;
+  Sequence next_version;
   std::vector<BlockRun> runs;
-  std::vector<BlockIndex> data_blocks;
-  Sequence first_data_version;
-  std::optional<BlockIndex> unreadable_block;
+  std::vector<BlockVersion> data_versions;
+  std::optional<BlockVersion> unreadable_version;
 
   bool is_damaged_at_target(const BlockRun& run) const {
     BlockSet blocks(run.first_block, run.first_block + run.block_count);
@@ -37,39 +42,62 @@ struct FillSource::Slice {
   void end_before(BlockIndex block) {
     const BlockIndex chunk_start = get_first_block(get_chunk(block));
     end_block = chunk_start > first_block ? chunk_start : block;
-    std::erase_if(data_blocks, [&](BlockIndex data_block) { return data_block >= end_block; });
+    std::erase_if(data_versions, [&](const BlockVersion& data) { return data.block >= end_block; });
     std::erase_if(runs, [&](const BlockRun& run) { return run.first_block >= end_block; });
     for (BlockRun& run : runs)
       run.block_count = std::min(run.block_count, end_block - run.first_block);
   }
 
-  // After a failed read, ends the slice before the first damaged block, or makes that block the
-  // only one with data. It is reported only once a read of it alone has failed.
+  // Keeps at most `count` of the sorted `data_versions`. Divides the versions of a block only if it
+  // is the first one.
+  void limit_data(size_t count) {
+    if (data_versions[count].block > first_block) return end_before(data_versions[count].block);
+    data_versions.resize(count);
+    // Not the next listed version: another source may have a lower one in the same interval.
+    next_version = data_versions.back().version + 1;
+    end_before(first_block + 1);
+  }
+
+  // After a failed read, ends the slice before the first damaged block, or leaves it one version
+  // with data. That is reported only once a read of it alone has failed.
   void isolate_damage(const BlockSet& marked_blocks) {
-    if (data_blocks.size() == 1) {
-      unreadable_block = std::exchange(data_blocks, {}).front();
+    if (data_versions.size() == 1) {
+      unreadable_version = std::exchange(data_versions, {}).front();
       return;
     }
-    const auto marked = std::ranges::find_if(
-        data_blocks, [&](BlockIndex block) { return marked_blocks.contains(block); });
-    end_before(marked == data_blocks.end() ? data_blocks[1] : std::max(*marked, data_blocks[1]));
+    const auto marked = std::ranges::find_if(data_versions, [&](const BlockVersion& data) {
+      return marked_blocks.contains(data.block);
+    });
+    limit_data(marked == data_versions.end() ? 1
+                                             : std::max<size_t>(marked - data_versions.begin(), 1));
+  }
+
+  void select_data(const BlockRun& run, bool is_known) {
+    const BlockIndex run_end = run.first_block + run.block_count;
+    for (BlockIndex block = run.first_block; block < std::min(run_end, end_block); ++block) {
+      if (is_known && !damaged_blocks.contains(block)) continue;
+      if (block == first_block && run.version < first_version) continue;
+      const BlockVersion data{block, run.version};
+      data_versions.insert(std::ranges::upper_bound(data_versions, data), data);
+      if (data_versions.size() > kMaxTransferBlocks) limit_data(kMaxTransferBlocks);
+    }
   }
 
   void select_runs(const BlockListing& listing) {
     end_block = listing.end_block;
-    for (const BlockRun& run : listing.runs) {
+    // A listing of history may end inside a later chunk.
+    if (end_block < requested_end_block) end_before(end_block);
+    for (BlockRun run : listing.runs) {
+      if (run.first_block >= end_block) return;
       const bool is_known = known_versions.contains(run.version);
       if (is_known && !is_damaged_at_target(run)) continue;
-      if (run.is_zero) {
-        if (runs.size() == kMaxZeroRunCount) return end_before(run.first_block);
+      if (!run.is_zero) {
+        select_data(run, is_known);
+      } else if (runs.size() >= kMaxZeroRunCount && run.first_block > first_block) {
+        return end_before(run.first_block);
+      } else {
+        run.block_count = std::min(run.block_count, end_block - run.first_block);
         runs.push_back(run);
-        continue;
-      }
-      for (BlockIndex block = run.first_block; block < run.first_block + run.block_count; ++block) {
-        if (is_known && !damaged_blocks.contains(block)) continue;
-        if (data_blocks.size() == kMaxTransferBlocks) return end_before(block);
-        if (data_blocks.empty()) first_data_version = run.version;
-        data_blocks.push_back(block);
       }
     }
   }
@@ -108,22 +136,31 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
             .accepts_damage = request.accepts_damage(),
             .priority = {request.purpose(), first_block.value() % kBlocksPerChunk != 0},
             .noted_coverage = std::move(noted.sequences),
-            .first_block = first_block});
+            .first_block = first_block,
+            .requested_end_block = end_block,
+            .includes_history = request.includes_history(),
+            .first_version = Sequence(request.first_version())});
+  if (request.has_snapshot()) slice->snapshot = Sequence(request.snapshot());
   BlockSet blocks(first_block, std::min(end_block, get_first_block(noted.end_chunk)));
   blocks.remove(*skipped_blocks);
-  replica_.list_blocks(blocks, min_version,
-                       lifetime_.guard([this, slice = std::move(slice)](
-                                           IoError error, const BlockListing& listing) mutable {
-                         if (error != IoError::kNone)
-                           return slice->responder.fail(convert_to_status(error));
-                         select_blocks(std::move(slice), listing);
-                       }));
+  auto select = lifetime_.guard(
+      [this, slice = std::move(slice)](IoError error, const BlockListing& listing) mutable {
+        if (error != IoError::kNone) return slice->responder.fail(convert_to_status(error));
+        select_blocks(std::move(slice), listing);
+      });
+  if (request.includes_history())
+    return replica_.list_versions(blocks, min_version, std::move(select));
+  if (!request.has_snapshot()) return replica_.list_blocks(blocks, min_version, std::move(select));
+  if (request.snapshot() == 0)
+    return select(IoError::kNone, BlockListing{.end_block = blocks.get_end()});
+  replica_.list_snapshot_blocks(Sequence(request.snapshot()), blocks, min_version,
+                                std::move(select));
 }
 
 void FillSource::select_blocks(std::unique_ptr<Slice> slice, const BlockListing& listing) {
   slice->select_runs(listing);
-  if (slice->data_blocks.empty()) return send_slice(*slice, {});
-  const uint64_t size_bytes = slice->data_blocks.size() * kBlockBytes;
+  if (slice->data_versions.empty()) return send_slice(*slice, {});
+  const uint64_t size_bytes = slice->data_versions.size() * kBlockBytes;
   const CopyThrottle::Priority priority = slice->priority;
   throttle_.acquire(size_bytes, priority,
                     lifetime_.guard([this, slice = std::move(slice)]() mutable {
@@ -132,8 +169,8 @@ void FillSource::select_blocks(std::unique_ptr<Slice> slice, const BlockListing&
 }
 
 void FillSource::read_blocks(std::unique_ptr<Slice> slice) {
-  const std::span<const BlockIndex> data_blocks = slice->data_blocks;
-  if (data_blocks.empty()) return send_slice(*slice, {});
+  const Slice& selection = *slice;
+  if (selection.data_versions.empty()) return send_slice(*slice, {});
   auto done = lifetime_.guard(
       [this, slice = std::move(slice)](IoError error, const BlockData& blocks) mutable {
         if (error == IoError::kDamaged && slice->accepts_damage) {
@@ -143,8 +180,16 @@ void FillSource::read_blocks(std::unique_ptr<Slice> slice) {
         if (error != IoError::kNone) return slice->responder.fail(convert_to_status(error));
         send_slice(*slice, blocks);
       });
-  replica_.read_blocks(data_blocks, Sequence(), ReadPriority::kBackground,
-                       throttle_.track_store_request(std::move(done)));
+  auto tracked = throttle_.track_store_request(std::move(done));
+  constexpr ReadPriority kPriority = ReadPriority::kBackground;
+  if (selection.includes_history)
+    return replica_.read_versions(selection.data_versions, kPriority, std::move(tracked));
+  std::vector<BlockIndex> blocks(selection.data_versions.size());
+  std::ranges::transform(selection.data_versions, blocks.begin(), &BlockVersion::block);
+  if (!selection.snapshot)
+    return replica_.read_blocks(blocks, Sequence(), kPriority, std::move(tracked));
+  replica_.read_snapshot_blocks(*selection.snapshot, blocks, Sequence(), kPriority,
+                                std::move(tracked));
 }
 
 void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
@@ -154,10 +199,10 @@ void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
   const size_t data_bytes = slice.omits_data ? 0 : std::popcount(blocks.stored_mask) * kBlockBytes;
   const bool needs_copy = data_bytes != 0 && data_bytes != blocks.data.size();
   const Buffer data = needs_copy ? Buffer(data_bytes) : Buffer();
-  for (size_t index = 0; index < slice.data_blocks.size(); ++index) {
+  for (size_t index = 0; index < slice.data_versions.size(); ++index) {
     const bool is_stored = (blocks.stored_mask >> index & 1) != 0;
     if (blocks.versions[index] == Sequence()) continue;  // Dropped by an earlier trim.
-    slice.runs.push_back({slice.data_blocks[index], 1, blocks.versions[index], !is_stored});
+    slice.runs.push_back({slice.data_versions[index].block, 1, blocks.versions[index], !is_stored});
     if (!is_stored) continue;
     if (needs_copy) {
       copy_bytes(blocks.data.subspan(index * kBlockBytes, kBlockBytes),
@@ -165,24 +210,18 @@ void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
     }
     response.add_checksums(blocks.checksums[index]);
   }
-  std::ranges::sort(slice.runs, {}, &BlockRun::first_block);
-  proto::BlockRun* last = nullptr;
-  for (const BlockRun& run : slice.runs) {
-    if (last == nullptr || last->first_block() + last->block_count() != run.first_block.value() ||
-        last->version() != run.version.value()) {
-      last = response.add_runs();
-      last->set_first_block(run.first_block.value());
-      last->set_version(run.version.value());
-      last->set_is_zero(run.is_zero);
-    }
-    last->set_block_count(last->block_count() + run.block_count);
-  }
-  if (slice.unreadable_block) {
+  std::ranges::sort(slice.runs, {},
+                    [](const BlockRun& run) { return BlockVersion{run.first_block, run.version}; });
+  for (const BlockRun& run : slice.runs) append_run(*response.mutable_runs(), run);
+  if (slice.unreadable_version) {
     proto::BlockRun& damaged = *response.mutable_damaged_block();
-    damaged.set_first_block(slice.unreadable_block->value());
+    damaged.set_first_block(slice.unreadable_version->block.value());
     damaged.set_block_count(1);
-    damaged.set_version(slice.first_data_version.value());
+    damaged.set_version(slice.unreadable_version->version.value());
   }
+  if (slice.includes_history && replica_.get_snapshots() != SnapshotSet())
+    *response.mutable_snapshots() = encode_snapshot_set(replica_.get_snapshots());
+  response.set_next_version(slice.next_version.value());
   response.set_end_block(slice.end_block.value());
   response.set_chunk_count(replica_.get_info().chunk_count);
   *response.mutable_coverage() = encode_intervals(slice.noted_coverage);

@@ -8,6 +8,7 @@
 #include "base/status_macros.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
+#include "replication/protocol/block_runs.h"
 #include "replication/protocol/wire.h"
 #include "replication/record/replica_report.h"
 
@@ -29,19 +30,6 @@ std::span<const uint32_t> get_checksums(const proto::FillResponse& response) {
   return {response.checksums().data(), static_cast<size_t>(response.checksums_size())};
 }
 
-absl::StatusOr<BlockRun> decode_run(const proto::BlockRun& message, BlockIndex first_block,
-                                    BlockIndex end_block) {
-  const BlockRun run{BlockIndex(message.first_block()), message.block_count(),
-                     Sequence(message.version()), message.is_zero()};
-  if (run.first_block < first_block || run.first_block >= end_block || run.block_count == 0 ||
-      run.block_count > end_block - run.first_block || run.version == Sequence() ||
-      run.version > kMaxSequence) {
-    return absl::InvalidArgumentError(
-        fmt::format("the run at first_block={} is malformed", run.first_block));
-  }
-  return run;
-}
-
 // Returns the runs of a slice that starts at `first_block` and may extend to `max_end_block`.
 absl::StatusOr<std::vector<BlockRun>> decode_runs(const proto::FillResponse& response, Bytes data,
                                                   BlockIndex first_block,
@@ -54,7 +42,6 @@ absl::StatusOr<std::vector<BlockRun>> decode_runs(const proto::FillResponse& res
   uint64_t data_block_count = 0;
   for (const proto::BlockRun& message : response.runs()) {
     REMORA_ASSIGN_OR_RETURN(const BlockRun run, decode_run(message, first_block, end_block));
-    first_block = run.first_block + run.block_count;
     data_block_count += run.is_zero ? 0 : run.block_count;
     runs.push_back(run);
   }
@@ -150,6 +137,7 @@ void FillTarget::start_attempt(PassIterator pass) {
   pass->source =
       order_.sources((pass->first_source_index + pass->attempt_count++) % order_.sources_size());
   pass->next_block = get_first_block(pass->claim.chunks.get_begin());
+  pass->next_version = Sequence();
   // A spare only replaces its damaged blocks. A trim may drop blocks, so it gains no coverage.
   pass->is_repair_only = role_ == proto::ROLE_SPARE;
   pass->source_coverage =
@@ -184,6 +172,8 @@ void FillTarget::request_slice(PassIterator pass) {
   request.set_purpose(order_.purpose());
   request.set_accepts_damage(pass->attempt_count > order_.sources_size());
   request.set_first_block(pass->next_block.value());
+  request.set_includes_history(true);
+  request.set_first_version(pass->next_version.value());
   const ChunkSet& chunks = pass->claim.chunks;
   request.set_end_block(get_first_block(chunks.get_end()).value());
   ChunkSet skipped_chunks(chunks.get_begin(), chunks.get_end());
@@ -224,6 +214,12 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   if (!coverage.ok()) return coverage.status();
   if (!data.empty() && !has_space()) return convert_to_status(IoError::kNoSpace);
   const BlockIndex end_block(response.end_block());
+  pass->slice_next_version = Sequence(response.next_version());
+  if (response.next_version() != 0 &&
+      (end_block != pass->next_block + 1 || pass->slice_next_version <= pass->next_version)) {
+    return absl::InvalidArgumentError(
+        fmt::format("next_version={} does not continue the slice", response.next_version()));
+  }
   pass->unreadable_block.reset();
   if (response.has_damaged_block()) {
     REMORA_ASSIGN_OR_RETURN(pass->unreadable_block,
@@ -235,6 +231,7 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   replica_.grow(response.chunk_count());
   // A takeover that finds this replica's coverage must also find the release that it includes.
   replica_.merge_release(decode_release(response.release()));
+  if (response.has_snapshots()) replica_.merge_snapshots(decode_snapshot_set(response.snapshots()));
   pass->source_coverage.intersect(*coverage);
   const bool is_whole_claim = pass->next_block == get_first_block(pass->claim.chunks.get_begin()) &&
                               end_block == max_end_block;
@@ -269,23 +266,23 @@ void FillTarget::record_unreadable_block(PassIterator pass, BlockIndex end_block
   pass->needs_checkpoint |=
       !replica_.get_coverage().get_run(get_chunk(run.first_block)).sequences.contains(run.version);
   // The read also restores a damage mark that a crash has erased.
-  replica_.read_blocks(std::array{run.first_block}, run.version, ReadPriority::kBackground,
-                       lifetime_.guard([=, this](IoError error, const BlockData& /*blocks*/) {
-                         if (error == IoError::kDamaged) return advance_pass(pass, end_block);
-                         if (error != IoError::kOutdated)
-                           return handle_write(pass, end_block, error);
-                         replica_.write_damaged_block(run.first_block, run.version,
-                                                      lifetime_.guard([=, this](IoError result) {
-                                                        handle_write(pass, end_block, result);
-                                                      }));
-                       }));
+  replica_.read_versions(
+      std::array{BlockVersion{run.first_block, run.version}}, ReadPriority::kBackground,
+      lifetime_.guard([=, this](IoError error, const BlockData& /*blocks*/) {
+        if (error == IoError::kDamaged) return advance_pass(pass, end_block);
+        if (error != IoError::kOutdated) return handle_write(pass, end_block, error);
+        replica_.write_damaged_block(
+            run.first_block, run.version,
+            lifetime_.guard([=, this](IoError result) { handle_write(pass, end_block, result); }));
+      }));
 }
 
 void FillTarget::advance_pass(PassIterator pass, BlockIndex end_block) {
   if (pass->unreadable_block) return record_unreadable_block(pass, end_block);
-  pass->next_block = end_block;
+  pass->next_version = pass->slice_next_version;
+  if (pass->next_version == Sequence()) pass->next_block = end_block;
   pass->slice_retry_count = kMaxSliceRetryCount;
-  if (end_block < get_first_block(pass->claim.chunks.get_end())) return acquire_slice(pass);
+  if (pass->next_block < get_first_block(pass->claim.chunks.get_end())) return acquire_slice(pass);
   // Coverage without the damage mark would count as a copy of the block.
   if (std::exchange(pass->needs_checkpoint, false)) {
     return store_.write_checkpoint(lifetime_.guard([=, this](const absl::Status& status) {

@@ -43,6 +43,8 @@ class FillTarget {
     int round_count = 1;        // Over the sources. The second one accepts blocks without data.
     proto::Member source;
     BlockIndex next_block;
+    Sequence next_version;        // Of `next_block`, if slices have brought its lower ones.
+    Sequence slice_next_version;  // Replaces it once the current slice is stored.
     SequenceSet source_coverage;  // What the source covered during every slice.
     uint64_t data_chunk_count = 0;
     std::optional<BlockRun> unreadable_block;  // At the source, in the current slice.

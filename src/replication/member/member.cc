@@ -314,6 +314,12 @@ void Member::handle_fill(const proto::FillRequest& request, rpc::Responder respo
   fill_source_.serve_slice(request, std::move(responder));
 }
 
+void Member::handle_snapshot_read(const proto::ReadSnapshotRequest& request,
+                                  rpc::Responder responder) {
+  if (has_lost_writes_) return responder.fail(make_lost_writes_error());
+  serve_snapshot_read(replica_, request, std::move(responder));
+}
+
 void Member::handle_inspect(rpc::Responder responder) {
   proto::InspectReplicaResponse response;
   proto::ReplicaReport& report = *response.mutable_report() = make_report().encode();

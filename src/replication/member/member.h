@@ -4,6 +4,7 @@
 #include "replication/member/fill_source.h"
 #include "replication/member/fill_target.h"
 #include "replication/member/sharing_detector.h"
+#include "replication/member/snapshot_source.h"
 #include "replication/member/store_continuity.h"
 #include "replication/protocol/latency_meter.h"
 #include "replication/protocol/wire.h"
@@ -53,6 +54,7 @@ class Member {
   void handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Responder responder);
   void handle_read_tail(const proto::ReadTailRequest& request, rpc::Responder responder);
   void handle_fill(const proto::FillRequest& request, rpc::Responder responder);
+  void handle_snapshot_read(const proto::ReadSnapshotRequest& request, rpc::Responder responder);
   // `record` is from etcd. Succeeds once the durable label has its settings.
   void store_settings(const proto::VolumeRecord& record, Revision revision, StatusCallback done);
   void handle_inspect(rpc::Responder responder);

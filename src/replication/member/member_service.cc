@@ -69,6 +69,11 @@ void MemberService::add_handlers() {
       member->handle_fill(request, std::move(responder));
     }
   });
+  server_.add_handler(rpc::kReadSnapshot, [this](const auto& request, rpc::Responder responder) {
+    if (Member* member = find_member(decode_address(request.replica()), responder)) {
+      member->handle_snapshot_read(request, std::move(responder));
+    }
+  });
   server_.add_handler(rpc::kProbeDevice, [this](const auto& request, rpc::Responder responder) {
     if (admit_store(StoreId(request.replica().store_id()), responder))
       context_.store.probe_device(rpc::make_status_reply(std::move(responder)));

@@ -1,1 +1,1 @@
-remora_library(owner DEPENDS remora_protocol TEST_DEPENDS remora_sim_io)
+remora_library(owner DEPENDS remora_snapshot TEST_DEPENDS remora_sim_io)

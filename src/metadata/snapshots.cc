@@ -1,0 +1,88 @@
+#include "metadata/snapshots.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "metadata/unproven_records.h"
+
+namespace remora::metadata {
+
+std::string format_snapshot_name(const std::string& volume_name, const std::string& snapshot_name) {
+  return volume_name + "@" + snapshot_name;
+}
+
+const proto::Snapshot* find_snapshot(const proto::VolumeRecord& record, uint64_t id) {
+  const auto snapshot = std::ranges::find(record.snapshots(), id, &proto::Snapshot::id);
+  return snapshot == record.snapshots().end() ? nullptr : &*snapshot;
+}
+
+proto::Snapshot* find_mutable_snapshot(proto::VolumeRecord& record, uint64_t id) {
+  auto& snapshots = *record.mutable_snapshots();
+  const auto snapshot = std::ranges::find(snapshots, id, &proto::Snapshot::id);
+  return snapshot == snapshots.end() ? nullptr : &*snapshot;
+}
+
+absl::StatusOr<proto::Snapshot> get_snapshot(const proto::VolumeRecord& record,
+                                             const std::string& name) {
+  for (const proto::Snapshot& snapshot : record.snapshots()) {
+    if (snapshot.name() == name) return snapshot;
+  }
+  return absl::NotFoundError(
+      fmt::format("snapshot '{}' does not exist", format_snapshot_name(record.name(), name)));
+}
+
+absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& record,
+                                                    const std::string& name) {
+  REMORA_RETURN_IF_ERROR(check_record_is_proven(record));
+  absl::StatusOr<proto::Snapshot> snapshot = get_snapshot(record, name);
+  if (!snapshot.ok() || snapshot->deletion_id() == 0) return snapshot;
+  return absl::FailedPreconditionError(
+      fmt::format("snapshot '{}' is being deleted; if `snapshot delete` has failed, repeat it",
+                  format_snapshot_name(record.name(), name)));
+}
+
+absl::Status check_snapshot_addition(const proto::VolumeRecord& record, const std::string& name) {
+  if (get_snapshot(record, name).ok()) {
+    return absl::AlreadyExistsError(
+        fmt::format("snapshot '{}' already exists", format_snapshot_name(record.name(), name)));
+  }
+  if (record.snapshots_size() < kMaxSnapshotCount) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "volume '{}' has reached its limit of {} snapshots", record.name(), kMaxSnapshotCount));
+}
+
+absl::Status add_snapshot(proto::VolumeRecord& record, const proto::Snapshot& snapshot,
+                          uint64_t epoch) {
+  REMORA_RETURN_IF_ERROR(check_snapshot_addition(record, snapshot.name()));
+  // The records of a later epoch may lack the stamp.
+  if (record.epoch() != epoch) {
+    return absl::AbortedError(fmt::format("the owner of volume '{}' has changed", record.name()));
+  }
+  if (snapshot.sequence() < record.snapshot_stamp() ||
+      (record.snapshots_decided_through() != 0 &&
+       snapshot.sequence() <= record.snapshots_decided_through())) {
+    return absl::AbortedError(fmt::format("volume '{}' no longer retains sequence={}",
+                                          record.name(), snapshot.sequence()));
+  }
+  *record.add_snapshots() = snapshot;
+  record.set_snapshot_stamp(snapshot.sequence());
+  decide_snapshots_below(record, snapshot.sequence());
+  return absl::OkStatus();
+}
+
+void remove_snapshot(proto::VolumeRecord& record, uint64_t id) {
+  auto& snapshots = *record.mutable_snapshots();
+  const auto snapshot = std::ranges::find(snapshots, id, &proto::Snapshot::id);
+  if (snapshot == snapshots.end()) return;
+  snapshots.erase(snapshot);
+  decide_snapshots_below(record, record.last_end());
+}
+
+void decide_snapshots_below(proto::VolumeRecord& record, uint64_t committed_sequence) {
+  if (committed_sequence > record.snapshots_decided_through())
+    record.set_snapshots_decided_through(committed_sequence - 1);
+}
+
+}  // namespace remora::metadata

@@ -1,0 +1,39 @@
+// The snapshots in a volume's record. Performs no I/O.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+
+#include "proto/records.pb.h"
+
+namespace remora::metadata {
+
+// Of one volume. Bounds its record, which every swap and label repeats.
+inline constexpr int kMaxSnapshotCount = 128;
+// Of one `snapshot create`. Bounds its etcd transaction.
+inline constexpr int kMaxSnapshotGroupSize = 32;
+
+// Returns "volume@snapshot".
+std::string format_snapshot_name(const std::string& volume_name, const std::string& snapshot_name);
+
+// These return null if the record does not list the snapshot.
+const proto::Snapshot* find_snapshot(const proto::VolumeRecord& record, uint64_t id);
+proto::Snapshot* find_mutable_snapshot(proto::VolumeRecord& record, uint64_t id);
+// Fails with kNotFound.
+absl::StatusOr<proto::Snapshot> get_snapshot(const proto::VolumeRecord& record,
+                                             const std::string& name);
+// Also fails if the record is unproven, or the snapshot's deletion has begun.
+absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& record,
+                                                    const std::string& name);
+
+// Fails if `name` is in use, or the volume has kMaxSnapshotCount snapshots.
+absl::Status check_snapshot_addition(const proto::VolumeRecord& record, const std::string& name);
+// `snapshot` has the sequence of a cut in `epoch`. Fails with kAborted if that cut has expired.
+absl::Status add_snapshot(proto::VolumeRecord& record, const proto::Snapshot& snapshot,
+                          uint64_t epoch);
+void remove_snapshot(proto::VolumeRecord& record, uint64_t id);
+// Deletes the unlisted cuts below `committed_sequence`, which can itself still be cut.
+void decide_snapshots_below(proto::VolumeRecord& record, uint64_t committed_sequence);
+
+}  // namespace remora::metadata

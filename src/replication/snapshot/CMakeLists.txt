@@ -1,0 +1,1 @@
+remora_library(snapshot DEPENDS remora_protocol TEST_DEPENDS remora_sim_io)
