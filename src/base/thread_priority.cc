@@ -1,6 +1,7 @@
 #include "base/thread_priority.h"
 
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -50,6 +51,8 @@ void reset_thread_priority() {
 }
 
 ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attributes(kRealTime)) {
+  // Only real-time threads have no timer slack by default.
+  prctl(PR_SET_TIMERSLACK, 1);
   if (!is_real_time_permitted_) try_set_attributes(kShortSlice);
 }
 
