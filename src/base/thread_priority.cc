@@ -1,7 +1,6 @@
 #include "base/thread_priority.h"
 
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -51,8 +50,6 @@ void reset_thread_priority() {
 }
 
 ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attributes(kRealTime)) {
-  // Only real-time threads have no timer slack by default.
-  prctl(PR_SET_TIMERSLACK, 1);
   if (!is_real_time_permitted_) try_set_attributes(kShortSlice);
 }
 

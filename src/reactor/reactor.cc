@@ -7,11 +7,9 @@
 #include <algorithm>
 #include <ctime>
 #include <iterator>
-#include <thread>
 
 #include "base/buffer.h"
 #include "base/check.h"
-#include "base/guest_request_count.h"
 #include "base/thread_priority.h"
 #include "os/system_error.h"
 
@@ -25,8 +23,6 @@ constexpr Duration kPollDuration = 500us;
 constexpr Duration kHugePageBusyDuration = 100ms;
 // A shorter wait for events has found one without sleeping.
 constexpr Duration kMinSleepDuration = 3us;
-// A shorter sleep costs more CPU time than it frees.
-constexpr Duration kMinPacingSleepDuration = 10us;
 
 }  // namespace
 
@@ -163,19 +159,8 @@ Duration Reactor::prepare_wait() {
     return Duration::zero();
   }
   if (has_queued_callbacks()) return Duration::zero();
-  if (scheduling_mode_ == SchedulingMode::kSharedCore &&
-      pacing_policy_.should_pace(now, guest_request_count)) {
-    sleep_until_next_cycle(now);
-    return Duration::zero();
-  }
   const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
   return std::clamp(deadline, now, now + kMaxSleepDuration) - now;
-}
-
-void Reactor::sleep_until_next_cycle(Instant now) {
-  if (cycle_end_time_ - now > kMinPacingSleepDuration)
-    std::this_thread::sleep_for(cycle_end_time_ - now);
-  cycle_end_time_ = get_time() + PacingPolicy::kCycleDuration;
 }
 
 bool Reactor::run_pollers(bool is_before_sleep) {

@@ -13,7 +13,6 @@
 #include "base/worker_pool.h"
 #include "io/event_loop.h"
 #include "os/file_descriptor.h"
-#include "reactor/pacing_policy.h"
 #include "reactor/polling_policy.h"
 #include "reactor/stall_detector.h"
 #include "reactor/timer_queue.h"
@@ -23,7 +22,7 @@ namespace remora {
 // How a reactor's thread waits for events and gets its core. See journal/shared-cores.md.
 enum class SchedulingMode : uint8_t {
   kNormal,        // It sleeps.
-  kSharedCore,    // It sleeps, has an ElevatedPriority, and follows a PacingPolicy.
+  kSharedCore,    // It sleeps, and has an ElevatedPriority.
   kReservedCore,  // It polls while events are frequent.
 };
 
@@ -103,11 +102,8 @@ class Reactor final : public EventLoop {
   Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup);
 
   void run_iteration();
-  // Returns how long the next wait may block. A reactor that polls or paces first releases its
-  // core.
+  // Returns how long the next wait may block. Yields the core if the reactor is polling.
   Duration prepare_wait();
-  // No event ends this sleep, so no sender pays for a wake-up.
-  void sleep_until_next_cycle(Instant now);
   // Returns whether a poller found an event.
   bool run_pollers(bool is_before_sleep);
   void dispatch_events(Duration timeout);
@@ -124,8 +120,6 @@ class Reactor final : public EventLoop {
   FileDescriptor wakeup_;
   const SchedulingMode scheduling_mode_;
   PollingPolicy polling_policy_;
-  PacingPolicy pacing_policy_;
-  Instant cycle_end_time_;
   StallDetector stall_detector_;
   uint64_t iteration_count_ = 0;
   Instant last_idle_time_;  // The start of the last iteration at which events were infrequent.
