@@ -80,6 +80,10 @@ void Host::start_daemon() {
                                  .address();
   NodeThreads threads{.control = {process_, network_}, .bulk = {bulk_loop_, network_}};
   for (ThreadLoop& loop : io_loops_) threads.io.push_back({loop, network_});
+  for (size_t index = std::min(directories.size(), io_loops_.size() / 2); index < io_loops_.size();
+       ++index) {
+    threads.volumes.push_back(threads.io[index]);
+  }
   node_ = std::make_unique<Node>(std::move(threads), key_values_, directories, exporter_,
                                  std::move(options));
   node_->start(std::exchange(next_start_kind_, Node::StartKind::kBoot),

@@ -317,9 +317,10 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
                                                             "control", /*is_reloadable=*/true));
   Reactor& reactor = daemon->get_reactor();
   std::filesystem::create_directories(config.socket_directory);
-  REMORA_ASSIGN_OR_RETURN(const auto threads,
-                          ReactorThreads::create(reactor, daemon->get_network(),
-                                                 config.io_thread_count, config.reserved_cores));
+  REMORA_ASSIGN_OR_RETURN(
+      const auto threads,
+      ReactorThreads::create(reactor, daemon->get_network(), config.io_thread_count,
+                             config.devices.size(), config.reserved_cores));
   // The callbacks of pending requests are destroyed on the reactors of `threads`.
   const absl::Cleanup disconnect_etcd = [&] { daemon->disconnect_etcd(); };
   const std::vector<Reactor*> io_reactors = threads->get_io_reactors();

@@ -9,7 +9,8 @@
 namespace remora {
 
 absl::StatusOr<std::unique_ptr<ReactorThreads>> ReactorThreads::create(
-    Reactor& control, Network& network, size_t io_thread_count, const CoreSet& reserved_cores) {
+    Reactor& control, Network& network, size_t io_thread_count, size_t store_count,
+    const CoreSet& reserved_cores) {
   std::unique_ptr<ReactorThreads> result(new ReactorThreads(control, network));
   const SchedulingMode io_mode =
       reserved_cores.empty() ? SchedulingMode::kSharedCore : SchedulingMode::kReservedCore;
@@ -26,6 +27,9 @@ absl::StatusOr<std::unique_ptr<ReactorThreads>> ReactorThreads::create(
     result->threads_.push_back(
         {options.name, std::move(reactor), std::move(shared_network), core, {}});
   }
+  result->volume_loops_ =
+      std::make_unique<VolumeLoops>(control, network, result->get_io_reactors(), store_count,
+                                    /*may_join_stores=*/reserved_cores.empty());
   return result;
 }
 
@@ -33,13 +37,15 @@ ReactorThreads::~ReactorThreads() {
   stop_handshakes(network_);
   for (bool has_dropped = true; std::exchange(has_dropped, false);) {
     for (const Thread& thread : threads_) has_dropped |= thread.reactor->drop_callbacks();
+    has_dropped |= volume_loops_ && volume_loops_->drop_callbacks();
     has_dropped |= control_.drop_callbacks();
   }
 }
 
 NodeThreads ReactorThreads::get_node_threads() const {
   NodeThreads result{.control = {control_, network_},
-                     .bulk = {*threads_.back().reactor, *threads_.back().network}};
+                     .bulk = {*threads_.back().reactor, *threads_.back().network},
+                     .volumes = volume_loops_->get_node_threads()};
   for (size_t index = 0; index + 1 < threads_.size(); ++index) {
     result.io.push_back({*threads_[index].reactor, *threads_[index].network});
   }
@@ -54,25 +60,37 @@ std::vector<Reactor*> ReactorThreads::get_io_reactors() const {
 }
 
 void ReactorThreads::start_threads(const std::function<void(size_t)>& on_exit) {
+  on_exit_ = on_exit;
   for (size_t index = 0; index < threads_.size(); ++index) {
     Thread& thread = threads_[index];
-    thread.thread =
-        std::thread([&thread, on_exit, index, is_io_thread = index + 1 < threads_.size()] {
-          pthread_setname_np(pthread_self(), thread.name.c_str());
-          if (const auto status =
-                  thread.reserved_core ? pin_thread(*thread.reserved_core) : absl::OkStatus();
-              !status.ok()) {
-            spdlog::error("cannot pin {}: {}", thread.name, std::string(status.message()));
-          }
-          thread.reactor->run();
-          if (is_io_thread) on_exit(index);
-        });
+    thread.thread = std::thread([this, &thread, index, is_io_thread = index + 1 < threads_.size()] {
+      pthread_setname_np(pthread_self(), thread.name.c_str());
+      if (const auto status =
+              thread.reserved_core ? pin_thread(*thread.reserved_core) : absl::OkStatus();
+          !status.ok()) {
+        spdlog::error("cannot pin {}: {}", thread.name, std::string(status.message()));
+      }
+      thread.reactor->run();
+      if (is_io_thread) finish_io_thread(index);
+    });
   }
 }
 
 void ReactorThreads::stop_threads() {
   for (const Thread& thread : threads_) thread.reactor->stop();
   for (Thread& thread : threads_) thread.thread.join();
+  for (size_t index = 0; index < VolumeLoops::kLoopCount; ++index) {
+    volume_loops_->get_loop(index).cancel_move();
+    on_exit_(threads_.size() - 1 + index);
+  }
+}
+
+void ReactorThreads::finish_io_thread(size_t thread_index) {
+  for (size_t index = 0; index < VolumeLoops::kLoopCount; ++index) {
+    if (volume_loops_->get_loop(index).is_running_on(threads_[thread_index].reactor.get()))
+      on_exit_(threads_.size() - 1 + index);
+  }
+  on_exit_(thread_index);
 }
 
 }  // namespace remora

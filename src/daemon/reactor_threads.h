@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/core_set.h"
+#include "daemon/volume_loops.h"
 #include "node/node_threads.h"
 #include "reactor/reactor.h"
 
@@ -15,6 +16,7 @@ class ReactorThreads {
   // I/O thread.
   static absl::StatusOr<std::unique_ptr<ReactorThreads>> create(Reactor& control, Network& network,
                                                                 size_t io_thread_count,
+                                                                size_t store_count,
                                                                 const CoreSet& reserved_cores);
   // The threads have been stopped, and every object that used their reactors has been destroyed.
   ~ReactorThreads();
@@ -22,7 +24,8 @@ class ReactorThreads {
   NodeThreads get_node_threads() const;
   std::vector<Reactor*> get_io_reactors() const;
 
-  // Each I/O thread calls `on_exit` with its index after its reactor has stopped.
+  // `on_exit` runs at least once for each I/O loop, on its last thread, after that has stopped. The
+  // indexes of the volumes' loops follow those of the reactors.
   void start_threads(const std::function<void(size_t)>& on_exit);
   void stop_threads();
 
@@ -36,10 +39,13 @@ class ReactorThreads {
   };
 
   ReactorThreads(Reactor& control, Network& network) : control_(control), network_(network) {}
+  void finish_io_thread(size_t thread_index);
 
   Reactor& control_;
   Network& network_;
   std::vector<Thread> threads_;  // The bulk thread is the last.
+  std::unique_ptr<VolumeLoops> volume_loops_;
+  std::function<void(size_t)> on_exit_;
 };
 
 }  // namespace remora

@@ -37,8 +37,10 @@ class EventLoop {
   // Runs `callback` after the events of this iteration and before streams are flushed, in order
   // of submission. Work that should be batched is deferred.
   virtual void defer(Callback<void()> callback) = 0;
-  // Runs `callback` in a later iteration, in order of submission. The only thread-safe method.
+  // Runs `callback` in a later iteration, in order of submission. Thread-safe.
   virtual void post(Callback<void()> callback) = 0;
+  // As post(), but may act as defer() for a caller on this loop's thread.
+  virtual void dispatch(Callback<void()> callback) { post(std::move(callback)); }
 
   // Use Timer instead of these two. Cancelling an expired timer does nothing.
   virtual TimerId start_timer(Instant deadline, Callback<void()> callback) = 0;

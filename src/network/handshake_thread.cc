@@ -190,7 +190,7 @@ void HandshakeThread::stop() {
   reactor_->drop_callbacks();
 }
 
-void HandshakeThread::connect(Reactor& caller, std::string address, std::string peer_name,
+void HandshakeThread::connect(EventLoop& caller, std::string address, std::string peer_name,
                               ResultCallback<Connection> done) {
   Handshake::Request request{
       .error_prefix = fmt::format("cannot connect to {} at {}", peer_name, address),
@@ -201,7 +201,7 @@ void HandshakeThread::connect(Reactor& caller, std::string address, std::string 
   });
 }
 
-void HandshakeThread::accept(Reactor& caller, FileDescriptor socket,
+void HandshakeThread::accept(EventLoop& caller, FileDescriptor socket,
                              ResultCallback<Connection> done) {
   reactor_->post(
       [this, socket = std::move(socket), done = bind_to_loop(caller, std::move(done))]() mutable {

@@ -27,9 +27,9 @@ class HandshakeThread {
   // Drops the pending handshakes. No caller is used afterwards.
   void stop();
 
-  void connect(Reactor& caller, std::string address, std::string peer_name,
+  void connect(EventLoop& caller, std::string address, std::string peer_name,
                ResultCallback<Connection> done);
-  void accept(Reactor& caller, FileDescriptor socket, ResultCallback<Connection> done);
+  void accept(EventLoop& caller, FileDescriptor socket, ResultCallback<Connection> done);
 
  private:
   class Handshake;

@@ -13,7 +13,7 @@ constexpr Duration kAcceptRetryDelay = 200ms;
 
 }  // namespace
 
-SocketListener::SocketListener(Reactor& reactor, FileDescriptor socket, std::string address,
+SocketListener::SocketListener(IoLoop& reactor, FileDescriptor socket, std::string address,
                                std::shared_ptr<HandshakeThread> handshakes,
                                AcceptCallback on_accept)
     : reactor_(reactor),

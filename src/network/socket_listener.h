@@ -8,12 +8,12 @@
 namespace remora {
 
 // Accepts connections, and pauses while the process lacks descriptors or memory for them.
-class SocketListener final : public Listener, private Reactor::DescriptorHandler {
+class SocketListener final : public Listener, private IoLoop::DescriptorHandler {
  public:
   using AcceptCallback = Callback<void(Connection)>;
 
   // With null `handshakes`, `socket` is a Unix socket and `address` is its path.
-  SocketListener(Reactor& reactor, FileDescriptor socket, std::string address,
+  SocketListener(IoLoop& reactor, FileDescriptor socket, std::string address,
                  std::shared_ptr<HandshakeThread> handshakes, AcceptCallback on_accept);
   ~SocketListener() override;
 
@@ -23,7 +23,7 @@ class SocketListener final : public Listener, private Reactor::DescriptorHandler
   void handle_events(uint32_t events) override;
   void handle_connection(absl::StatusOr<Connection> connection);
 
-  Reactor& reactor_;
+  IoLoop& reactor_;
   FileDescriptor socket_;
   std::string address_;
   std::shared_ptr<HandshakeThread> handshakes_;

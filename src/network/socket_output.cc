@@ -57,7 +57,7 @@ SendResult SocketOutput::send_from(OutputQueue& plaintext, int socket, size_t ma
   return result;
 }
 
-void SocketOutput::start_worker(Reactor& reactor, int socket, Callback<void()> done) {
+void SocketOutput::start_worker(IoLoop& reactor, int socket, Callback<void()> done) {
   passed_bytes_ = ciphertext_.size();
   pass_queue_to_worker();
   std::promise<SendResult> promise;

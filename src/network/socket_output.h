@@ -35,7 +35,7 @@ class SocketOutput {
 
   // The worker sends a few batches, or until it has no more. `socket` stays open until
   // finish_worker(). `done` runs on the reactor when that no longer blocks, even if it was called.
-  void start_worker(Reactor& reactor, int socket, Callback<void()> done);
+  void start_worker(IoLoop& reactor, int socket, Callback<void()> done);
   bool is_worker_running() const { return worker_result_.valid(); }
   void pass_queue_to_worker();
   // Returns the result of the last batch. What is unsent returns to the queue.

@@ -21,12 +21,12 @@ constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
 
 }  // namespace
 
-SocketStream::SocketStream(Reactor& reactor, Connection connection, StreamQuotas* quotas)
+SocketStream::SocketStream(IoLoop& reactor, Connection connection, StreamQuotas* quotas)
     : reactor_(&reactor), quotas_(quotas) {
   adopt_connection(std::move(connection));
 }
 
-SocketStream::SocketStream(Reactor& reactor, State state, StreamQuotas* quotas)
+SocketStream::SocketStream(IoLoop& reactor, State state, StreamQuotas* quotas)
     : reactor_(&reactor), quotas_(quotas) {
   adopt_connection({.socket = std::move(state.socket)});
   write(std::as_bytes(std::span(state.output)));
@@ -122,7 +122,7 @@ void SocketStream::detach() {
 }
 
 void SocketStream::attach(EventLoop& loop) {
-  reactor_ = &dynamic_cast<Reactor&>(loop);
+  reactor_ = &dynamic_cast<IoLoop&>(loop);
   watch_socket();
 }
 
@@ -132,7 +132,7 @@ void SocketStream::watch_socket() {
   watched_events_ = decrypter_ ? EPOLLIN | EPOLLRDHUP : EPOLLIN;
   reactor_->add_descriptor(socket_.get(), watched_events_, *this);
   output_state_ = OutputState::kIdle;
-  if (get_queued_bytes() > 0) schedule_flush(Reactor::FlushPhase::kShortOutput);
+  if (get_queued_bytes() > 0) schedule_flush(IoLoop::FlushPhase::kShortOutput);
 }
 
 void SocketStream::handle_events(uint32_t events) {
@@ -141,7 +141,7 @@ void SocketStream::handle_events(uint32_t events) {
     return;
   }
   if ((events & EPOLLOUT) != 0 && output_state_ == OutputState::kBlocked) {
-    schedule_flush(Reactor::FlushPhase::kBulkOutput);
+    schedule_flush(IoLoop::FlushPhase::kBulkOutput);
   }
   if (is_input_paused_) {
     update_watched_events(/*should_watch_input=*/false);
@@ -209,16 +209,16 @@ void SocketStream::deliver_input() {
 }
 
 OutputQueue& SocketStream::prepare_output() {
-  if (output_state_ == OutputState::kIdle) schedule_flush(Reactor::FlushPhase::kShortOutput);
+  if (output_state_ == OutputState::kIdle) schedule_flush(IoLoop::FlushPhase::kShortOutput);
   return output_.get_queue();
 }
 
-void SocketStream::schedule_flush(Reactor::FlushPhase phase) {
+void SocketStream::schedule_flush(IoLoop::FlushPhase phase) {
   output_state_ = OutputState::kFlushScheduled;
   reactor_->schedule_flush(phase, lifetime_.guard([this, phase] { flush_output(phase); }));
 }
 
-void SocketStream::flush_output(Reactor::FlushPhase phase) {
+void SocketStream::flush_output(IoLoop::FlushPhase phase) {
   if (output_state_ != OutputState::kFlushScheduled) return;
   output_state_ = OutputState::kIdle;
   if (output_.is_worker_running()) {
@@ -229,8 +229,8 @@ void SocketStream::flush_output(Reactor::FlushPhase phase) {
       continue_output();
     }));
   } else if (get_queued_bytes() > kMaxShortOutputBytes &&
-             phase == Reactor::FlushPhase::kShortOutput) {
-    schedule_flush(Reactor::FlushPhase::kBulkOutput);
+             phase == IoLoop::FlushPhase::kShortOutput) {
+    schedule_flush(IoLoop::FlushPhase::kBulkOutput);
   } else {
     send_output();
     continue_output();
@@ -241,7 +241,7 @@ void SocketStream::continue_output() {
   update_watched_events(/*should_watch_input=*/(watched_events_ & EPOLLIN) != 0);
   if (output_state_ != OutputState::kIdle) return;
   if (get_queued_bytes() > 0) {
-    schedule_flush(Reactor::FlushPhase::kBulkOutput);
+    schedule_flush(IoLoop::FlushPhase::kBulkOutput);
   } else {
     handler_->handle_output_drained();
   }

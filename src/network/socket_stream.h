@@ -16,7 +16,7 @@ namespace remora {
 // fixed size, so a stream with bulk traffic delays the others by a bounded time.
 // A worker of the reactor encrypts and sends long output. The stream can be destroyed at any time:
 // it waits for the worker, and the kernel has no pointer into it.
-class SocketStream final : public Stream, private Reactor::DescriptorHandler {
+class SocketStream final : public Stream, private IoLoop::DescriptorHandler {
  public:
   // What another process needs to continue a stream without TLS.
   struct State {
@@ -26,11 +26,11 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   };
 
   // A stream that waits for its connect callback.
-  explicit SocketStream(Reactor& reactor) : reactor_(&reactor) {}
+  explicit SocketStream(IoLoop& reactor) : reactor_(&reactor) {}
   // `quotas`, if any, is shared with other streams and outlives them.
-  SocketStream(Reactor& reactor, Connection connection, StreamQuotas* quotas = nullptr);
+  SocketStream(IoLoop& reactor, Connection connection, StreamQuotas* quotas = nullptr);
   // The input is presented after resume_input().
-  SocketStream(Reactor& reactor, State state, StreamQuotas* quotas = nullptr);
+  SocketStream(IoLoop& reactor, State state, StreamQuotas* quotas = nullptr);
   ~SocketStream() override;
 
   // Requires an open stream without TLS. Only destruction may follow.
@@ -50,7 +50,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   void resume_input() override;
   const PeerIdentity& get_peer() const override { return peer_; }
   void detach() override;
-  // `loop` is a Reactor.
+  // `loop` is an IoLoop.
   void attach(EventLoop& loop) override;
 
  private:
@@ -75,8 +75,8 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
 
   // Schedules a flush, and returns the queue to which the caller must append.
   OutputQueue& prepare_output();
-  void schedule_flush(Reactor::FlushPhase phase);
-  void flush_output(Reactor::FlushPhase phase);
+  void schedule_flush(IoLoop::FlushPhase phase);
+  void flush_output(IoLoop::FlushPhase phase);
   // Sends one batch. The output state stays kIdle if the socket accepted all of it.
   void send_output();
   void handle_send_result(SendResult result);
@@ -90,7 +90,7 @@ class SocketStream final : public Stream, private Reactor::DescriptorHandler {
   void close_socket();
   void close_stream(absl::Status reason);
 
-  Reactor* reactor_;  // Null while detached.
+  IoLoop* reactor_;  // Null while detached.
   StreamQuotas* quotas_ = nullptr;
   StreamHandler* handler_ = nullptr;
   FileDescriptor socket_;

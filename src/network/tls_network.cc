@@ -10,7 +10,7 @@ namespace {
 
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(Reactor& reactor, std::shared_ptr<HandshakeThread> handshakes)
+  TlsNetwork(IoLoop& reactor, std::shared_ptr<HandshakeThread> handshakes)
       : reactor_(reactor), handshakes_(std::move(handshakes)) {}
 
   absl::StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
@@ -47,7 +47,7 @@ class TlsNetwork final : public Network {
     };
   }
 
-  Reactor& reactor_;
+  IoLoop& reactor_;
   std::shared_ptr<HandshakeThread> handshakes_;
 };
 
@@ -69,7 +69,7 @@ absl::StatusOr<std::unique_ptr<Network>> create_network(
                                                  std::move(revocations)));
 }
 
-std::unique_ptr<Network> share_network(const Network& network, Reactor& reactor) {
+std::unique_ptr<Network> share_network(const Network& network, IoLoop& reactor) {
   return std::make_unique<TlsNetwork>(reactor,
                                       dynamic_cast<const TlsNetwork&>(network).get_handshakes());
 }

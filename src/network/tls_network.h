@@ -18,7 +18,7 @@ absl::StatusOr<std::unique_ptr<Network>> create_network(
 
 // Returns a network for another reactor, with the certificate and the handshake thread of
 // `network`, which create_network() returned.
-std::unique_ptr<Network> share_network(const Network& network, Reactor& reactor);
+std::unique_ptr<Network> share_network(const Network& network, IoLoop& reactor);
 // Ends that thread, which must precede the destruction of any of the reactors.
 void stop_handshakes(const Network& network);
 

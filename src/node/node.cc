@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "base/parallel.h"
 #include "metadata/keys.h"
 #include "node/host_reporter.h"
@@ -43,7 +45,7 @@ struct Node::Services {
         bulk_relay(node.threads_.bulk),
         workers(
             {host, node.key_values_, server, bulk_relay, node.exporter_, node.options_.copy_rates},
-            node.threads_.io, node.stores_.get_directory_count(),
+            node.threads_, node.stores_.get_directory_count(),
             [&node] {
               node.are_attachments_loaded_ = true;
               node.notify_if_ready();
@@ -124,7 +126,7 @@ void Node::handle_store_change() {
       on_ready_ && stores_.is_opening_complete() && !status.ok()) {
     finish_start(status);
   } else if (services_) {
-    for (size_t index = 0; index < threads_.io.size(); ++index) {
+    for (size_t index = 0; index < services_->workers.get_count(); ++index) {
       services_->workers.post_task(
           index, [](IoWorker& worker) { worker.get_attachments().send_heartbeats(); });
     }
@@ -231,14 +233,16 @@ void Node::release_leases() {
   if (must_keep_serving_ && must_keep_serving_()) {
     return timer_.start(kStopPollInterval, [this] { release_leases(); });
   }
-  const auto release = [this](const NodeThread& thread, const auto& finish) {
-    services_->workers.post_task(&thread - threads_.io.data(),
+  const auto release = [this](size_t index, const auto& finish) {
+    services_->workers.post_task(index,
                                  [done = bind_to_loop(loop_, finish)](IoWorker& worker) mutable {
                                    worker.get_attachments().release_leases(std::move(done));
                                  });
   };
   auto finish_step = schedule_stop_step(&Node::stop_services, kLeaseReleaseTimeout);
-  run_in_parallel(threads_.io, release, [this, finish_step = std::move(finish_step)]() mutable {
+  std::vector<size_t> worker_indexes(services_->workers.get_count());
+  std::iota(worker_indexes.begin(), worker_indexes.end(), 0);
+  run_in_parallel(worker_indexes, release, [this, finish_step = std::move(finish_step)]() mutable {
     stores_.await_final_watermark(std::move(finish_step));
   });
 }
@@ -248,8 +252,8 @@ void Node::stop_services() {
   on_stopped_();
 }
 
-void Node::destroy_thread_state(size_t io_thread_index) {
-  if (services_) services_->workers.destroy_worker(io_thread_index);
+void Node::destroy_thread_state(size_t worker_index) {
+  if (services_) services_->workers.destroy_worker(worker_index);
 }
 
 Callback<void()> Node::schedule_stop_step(void (Node::*step)(), Duration timeout) {

@@ -55,7 +55,7 @@ class Node {
   bool has_closed_stores() const { return has_closed_stores_; }
   // Destroys the exports and everything else of an I/O thread. Called there, after its loop has
   // stopped.
-  void destroy_thread_state(size_t io_thread_index);
+  void destroy_thread_state(size_t worker_index);
 
   // Empty before start() has read the host's watermark.
   const HostStores& get_stores() const { return stores_.get_stores(); }

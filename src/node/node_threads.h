@@ -18,6 +18,8 @@ struct NodeThreads {
   NodeThread control;
   NodeThread bulk;
   std::vector<NodeThread> io;  // Not empty. The loop of every data directory is one of these.
+  // Not empty. Each volume gets one of these, which may run on any I/O thread at a time.
+  std::vector<NodeThread> volumes;
 };
 
 // Returns the index of the I/O thread for a host's data directory.

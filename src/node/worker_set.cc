@@ -5,9 +5,13 @@
 
 namespace remora {
 
-WorkerSet::WorkerSet(const WorkerContext& context, std::span<const NodeThread> threads,
+WorkerSet::WorkerSet(const WorkerContext& context, const NodeThreads& node_threads,
                      size_t directory_count, Callback<void()> on_loaded)
-    : loop_(context.control.loop), store_worker_count_(std::min(directory_count, threads.size())) {
+    : loop_(context.control.loop),
+      store_worker_count_(std::min(directory_count, node_threads.io.size())),
+      first_volume_index_(node_threads.io.size()) {
+  std::vector<NodeThread> threads = node_threads.io;
+  for (const NodeThread& thread : node_threads.volumes) threads.push_back(thread);
   for (const NodeThread& thread : threads) workers_.push_back({thread.loop});
   const auto start_worker = [&](const NodeThread& thread, const auto& finish) {
     IoWorker::Events events{bind_to_loop(loop_, finish),
@@ -88,14 +92,11 @@ std::optional<size_t> WorkerSet::find_worker(const rpc::Route& route) {
          workers_.begin();
 }
 
-// Volumes avoid the stores' threads, unless that leaves them fewer than half of all. A local append
-// then runs beside the round trip to the other members. See journal/io-threads.md.
 size_t WorkerSet::assign_volume(VolumeId id) {
   const auto [entry, is_new] = assignments_.try_emplace(id);
   Assignment& assignment = entry->second;
   if (is_new) {
-    const auto first =
-        workers_.begin() + static_cast<ptrdiff_t>(std::min(store_worker_count_, get_count() / 2));
+    const auto first = workers_.begin() + static_cast<ptrdiff_t>(first_volume_index_);
     assignment.index = std::ranges::min_element(first, workers_.end(), {}, &Worker::volume_count) -
                        workers_.begin();
   }

@@ -15,8 +15,8 @@ class WorkerSet {
   static constexpr Duration kQueryTimeout = 1s;
 
   // `on_loaded` runs once every attachment that the records named at the start has its socket.
-  WorkerSet(const WorkerContext& context, std::span<const NodeThread> threads,
-            size_t directory_count, Callback<void()> on_loaded);
+  WorkerSet(const WorkerContext& context, const NodeThreads& node_threads, size_t directory_count,
+            Callback<void()> on_loaded);
 
   size_t get_count() const { return workers_.size(); }
   // A store that is absent or null in `stores` leaves its thread before any later task runs there.
@@ -28,7 +28,7 @@ class WorkerSet {
   void send_store_conditions(size_t index);
   // Returns nothing for a store that is not open. Assigns a volume that never had a thread.
   std::optional<size_t> find_worker(const rpc::Route& route);
-  // A volume keeps its thread until the daemon stops.
+  // A volume keeps its worker until the daemon stops.
   size_t assign_volume(VolumeId id);
 
   // Runs task(IoWorker&) on that worker's thread. Thread-safe.
@@ -64,6 +64,7 @@ class WorkerSet {
   EventLoop& loop_;
   std::deque<Worker> workers_;
   const size_t store_worker_count_;  // The first ones.
+  const size_t first_volume_index_;
   HostStores stores_;
   std::map<VolumeId, Assignment> assignments_;
   // The first snapshot also loads the volumes of the previous daemon's connections.

@@ -24,6 +24,8 @@ constexpr Duration kHugePageBusyDuration = 100ms;
 // A shorter wait for events has found one without sleeping.
 constexpr Duration kMinSleepDuration = 3us;
 
+constinit thread_local const Reactor* running_reactor = nullptr;
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& options) {
@@ -65,26 +67,36 @@ void Reactor::run() {
   std::optional<ElevatedPriority> priority;
   if (scheduling_mode_ == SchedulingMode::kSharedCore) priority.emplace();
   stall_detector_.start_run();
+  const Reactor* const outer_reactor = std::exchange(running_reactor, this);
   while (!is_stop_requested_.load(std::memory_order_acquire)) {
     run_iteration();
     if (priority) priority->enforce_budget();
   }
+  running_reactor = outer_reactor;
   is_stop_requested_ = false;
 }
+
+const Reactor* Reactor::get_running_reactor() { return running_reactor; }
 
 void Reactor::stop() {
   is_stop_requested_ = true;
   wake_up();
 }
 
-void Reactor::post(Callback<void()> callback) {
+void Reactor::post(Callback<void()> callback) { post_entry({std::move(callback)}); }
+
+void Reactor::dispatch(Callback<void()> callback) {
+  running_reactor == this ? defer(std::move(callback)) : post(std::move(callback));
+}
+
+void Reactor::post_entry(QueuedCallback entry) {
   const std::scoped_lock lock(posted_mutex_);
-  posted_.push_back(std::move(callback));
+  posted_.push_back(std::move(entry));
   has_posted_callbacks_ = true;
   if (may_sleep_ && may_sleep_.exchange(false)) wake_up();
 }
 
-Instant Reactor::get_time() {
+Instant read_boot_time() {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
   return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
@@ -96,7 +108,7 @@ uint64_t Reactor::draw_random() {
   return value;
 }
 
-void Reactor::defer(Callback<void()> callback) { deferred_.push_back(std::move(callback)); }
+void Reactor::defer(Callback<void()> callback) { deferred_.push_back({std::move(callback)}); }
 
 Reactor::TimerId Reactor::start_timer(Instant deadline, Callback<void()> callback) {
   return timers_.add_timer(deadline, std::move(callback));
@@ -120,7 +132,7 @@ void Reactor::remove_descriptor(int descriptor, DescriptorHandler& handler) {
 }
 
 void Reactor::schedule_flush(FlushPhase phase, Callback<void()> callback) {
-  flushes_[static_cast<size_t>(phase)].push_back(std::move(callback));
+  flushes_[static_cast<size_t>(phase)].push_back({std::move(callback)});
 }
 
 void Reactor::add_poller(Poller& poller) { pollers_.push_back(&poller); }
@@ -216,9 +228,37 @@ bool Reactor::collect_posted_callbacks() {
   return true;
 }
 
+Reactor::PendingCallbacks Reactor::extract_callbacks(const BusyAccount& account) {
+  stall_detector_.charge_handler_to(nullptr);
+  const auto extract_from = [&](CallbackQueue& source, CallbackQueue& destination) {
+    for (QueuedCallback& entry : source) {
+      if (entry.account == &account && entry.callback)
+        destination.push_back(std::exchange(entry, {}));
+    }
+  };
+  PendingCallbacks callbacks;
+  collect_posted_callbacks();
+  extract_from(running_, callbacks.deferred);
+  extract_from(deferred_, callbacks.deferred);
+  for (size_t index = 0; index < flushes_.size(); ++index)
+    extract_from(flushes_[index], callbacks.flushes[index]);
+  return callbacks;
+}
+
+void Reactor::insert_callbacks(PendingCallbacks callbacks) {
+  std::ranges::move(callbacks.deferred, std::back_inserter(deferred_));
+  for (size_t index = 0; index < flushes_.size(); ++index) {
+    std::ranges::move(callbacks.flushes[index], std::back_inserter(flushes_[index]));
+  }
+}
+
 void Reactor::run_callbacks(CallbackQueue& queue) {
   running_.swap(queue);
-  for (Callback<void()>& callback : running_) run_callback(std::move(callback));
+  for (auto& [callback, account] : running_) {
+    if (!callback) continue;  // It has been extracted.
+    stall_detector_.charge_handler_to(account);
+    run_callback(std::move(callback));
+  }
   running_.clear();
 }
 

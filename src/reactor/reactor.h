@@ -11,13 +11,15 @@
 #include <vector>
 
 #include "base/worker_pool.h"
-#include "io/event_loop.h"
 #include "os/file_descriptor.h"
+#include "reactor/io_loop.h"
 #include "reactor/polling_policy.h"
 #include "reactor/stall_detector.h"
 #include "reactor/timer_queue.h"
 
 namespace remora {
+
+Instant read_boot_time();
 
 // How a reactor's thread waits for events and gets its core. See journal/shared-cores.md.
 enum class SchedulingMode : uint8_t {
@@ -37,31 +39,8 @@ struct ReactorOptions {
 // One iteration handles pollers, ready descriptors, expired timers, deferred callbacks until none
 // remain, and then flushes. The reactor outlives every object that was given a reference to it.
 // Thread ownership: one thread at a time, except for stop() and post().
-class Reactor final : public EventLoop {
+class Reactor final : public IoLoop {
  public:
-  // Short messages go first because a remote commit takes longer than the local one. Disk requests
-  // do not wait for the encryption of bulk output.
-  enum class FlushPhase : uint8_t { kShortOutput, kDiskSubmission, kBulkOutput };
-
-  class DescriptorHandler {
-   public:
-    virtual ~DescriptorHandler() = default;
-    // `events` is a set of EPOLL* flags. May destroy the handler.
-    virtual void handle_events(uint32_t events) = 0;
-    // The type that a stall report names.
-    virtual const std::type_info& get_type() const { return typeid(*this); }
-  };
-
-  // A source of events in shared memory. Either method may add and remove pollers.
-  class Poller {
-   public:
-    virtual ~Poller() = default;
-    // Called once per iteration. Returns whether it found an event.
-    virtual bool poll() = 0;
-    // Called before the reactor blocks. Makes later events arrive by a descriptor, then polls.
-    virtual bool prepare_sleep() = 0;
-  };
-
   static absl::StatusOr<std::unique_ptr<Reactor>> create(const ReactorOptions& options = {});
   ~Reactor() override;
 
@@ -71,33 +50,48 @@ class Reactor final : public EventLoop {
   void stop();
   // Makes a system call only if the reactor sleeps.
   void post(Callback<void()> callback) override;
+  void dispatch(Callback<void()> callback) override;
   // Drops the callbacks that have not run. Returns whether there were any: their destructors may
   // have posted to other reactors.
   bool drop_callbacks();
   // The total duration of its handlers. Thread-safe.
   Duration get_busy_duration() const { return stall_detector_.get_busy_duration(); }
 
-  Instant get_time() override;
+  Instant get_time() override { return read_boot_time(); }
   WallTime get_wall_time() override { return std::chrono::system_clock::now(); }
   uint64_t draw_random() override;
   void defer(Callback<void()> callback) override;
   TimerId start_timer(Instant deadline, Callback<void()> callback) override;
   void cancel_timer(TimerId id) override;
 
-  // For implementations of io/. Readiness is level-triggered. A handler watches one descriptor,
-  // and removes it before either is destroyed.
-  void add_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);
-  void modify_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);
-  void remove_descriptor(int descriptor, DescriptorHandler& handler);
-  void schedule_flush(FlushPhase phase, Callback<void()> callback);
-  uint64_t get_iteration_count() const { return iteration_count_; }
-  void add_poller(Poller& poller);
-  void remove_poller(Poller& poller);
-  // Runs `task` on one of two worker threads, which start on first use, then defers `done`.
-  void run_on_worker(Callback<void()> task, Callback<void()> done);
+  void add_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) override;
+  void modify_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) override;
+  void remove_descriptor(int descriptor, DescriptorHandler& handler) override;
+  void schedule_flush(FlushPhase phase, Callback<void()> callback) override;
+  uint64_t get_iteration_count() const override { return iteration_count_; }
+  void add_poller(Poller& poller) override;
+  void remove_poller(Poller& poller) override;
+  void run_on_worker(Callback<void()> task, Callback<void()> done) override;
 
  private:
-  using CallbackQueue = std::vector<Callback<void()>>;
+  friend class MovableLoop;
+
+  struct QueuedCallback {
+    Callback<void()> callback;
+    BusyAccount* account = nullptr;  // Of the MovableLoop to which it belongs.
+  };
+  using CallbackQueue = std::vector<QueuedCallback>;
+  struct PendingCallbacks {
+    CallbackQueue deferred;
+    std::array<CallbackQueue, 3> flushes;
+  };
+
+  // Returns the one whose run() the calling thread is in, or null.
+  static const Reactor* get_running_reactor();
+  void post_entry(QueuedCallback entry);
+  // Only for a deferred or posted callback. Posted callbacks become deferred ones.
+  PendingCallbacks extract_callbacks(const BusyAccount& account);
+  void insert_callbacks(PendingCallbacks callbacks);
 
   Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup);
 

@@ -58,6 +58,7 @@ void StallDetector::finish_handler(const std::type_info& handler) {
   const Instant now = loop_.get_time();
   const Duration duration = now - std::exchange(handler_start_time_, now);
   iteration_.duration += duration;
+  if (account_ != nullptr) std::exchange(account_, nullptr)->add_duration(duration);
   ++iteration_.handler_count;
   if (duration <= iteration_.longest_duration) return;
   iteration_.longest_duration = duration;

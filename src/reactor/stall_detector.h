@@ -21,6 +21,18 @@ struct StallTotals {
 // Thread-safe.
 std::vector<StallTotals> list_stall_totals();
 
+// The total duration of some handlers. One thread at a time adds to it, and any may read it.
+class BusyAccount {
+ public:
+  Duration get_duration() const { return duration_.load(std::memory_order_relaxed); }
+  void add_duration(Duration duration) {
+    duration_.store(get_duration() + duration, std::memory_order_relaxed);
+  }
+
+ private:
+  std::atomic<Duration> duration_{};
+};
+
 // Counts and logs the event loop iterations whose handlers take longer than a threshold. It costs
 // one clock reading per handler, and two system calls per kUsageSampleInterval of activity.
 //
@@ -40,6 +52,8 @@ class StallDetector {
   void record_sleep() { ++usage_.sleep_count; }
   // Attributes the time since the previous call, or since skip_to(), to `handler`.
   void finish_handler(const std::type_info& handler);
+  // The next finish_handler() also adds that time to `account`, which may be null.
+  void charge_handler_to(BusyAccount* account) { account_ = account; }
   void finish_iteration();
   // The total of all finished iterations. Thread-safe.
   Duration get_busy_duration() const { return busy_duration_.load(std::memory_order_relaxed); }
@@ -77,6 +91,7 @@ class StallDetector {
   const Duration threshold_;
   const size_t first_totals_index_;
   Instant handler_start_time_;
+  BusyAccount* account_ = nullptr;
   Iteration iteration_;
   std::atomic<Duration> busy_duration_{};
   ThreadUsage usage_;

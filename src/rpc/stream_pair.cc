@@ -144,7 +144,8 @@ class PipeStream final : public Stream {
       inbox->is_notification_pending = false;
       inbox->stream->deliver_events(std::move(lock));
     };
-    loop == loop_&& may_defer ? loop->defer(std::move(deliver)) : loop->post(std::move(deliver));
+    if (!may_defer) return loop->post(std::move(deliver));
+    loop == loop_ ? loop->defer(std::move(deliver)) : loop->dispatch(std::move(deliver));
   }
 
   void flush_output() {

@@ -22,7 +22,7 @@ void report_guest_start(const std::string& vhost_user_socket, GuestStart start) 
   if (fifo.is_open()) std::ignore = write(fifo.get(), &start, sizeof start);
 }
 
-SocketExport::SocketExport(Reactor& reactor, std::string volume_name, AttachmentId id,
+SocketExport::SocketExport(IoLoop& reactor, std::string volume_name, AttachmentId id,
                            BlockDevice& device, ConnectionStore& store,
                            IncomingVolume::Registry& incoming_volumes,
                            std::atomic<size_t>& total_connection_count,

@@ -33,7 +33,7 @@ class SocketExport final : public Export,
 
   // The export adds its connections to `total_connection_count`. `on_destruction` may call
   // suspend_connections().
-  SocketExport(Reactor& reactor, std::string volume_name, AttachmentId id, BlockDevice& device,
+  SocketExport(IoLoop& reactor, std::string volume_name, AttachmentId id, BlockDevice& device,
                ConnectionStore& store, IncomingVolume::Registry& incoming_volumes,
                std::atomic<size_t>& total_connection_count,
                Callback<void(SocketExport&)> on_destruction);
@@ -88,7 +88,7 @@ class SocketExport final : public Export,
   bool must_delay_first_mutation();
   bool has_unhandled_close(size_t min_socket_count);
 
-  Reactor& reactor_;
+  IoLoop& reactor_;
   const AttachmentId id_;
   ConnectionStore& store_;
   std::atomic<size_t>& total_connection_count_;

@@ -57,7 +57,7 @@ absl::StatusOr<std::unique_ptr<Export>> SocketExporter::create_export(
     EventLoop& loop, const std::string& volume_name, AttachmentId attachment_id,
     BlockDevice& device) {
   auto result = std::make_unique<SocketExport>(
-      dynamic_cast<Reactor&>(loop), volume_name, attachment_id, device, store_, incoming_volumes_,
+      dynamic_cast<IoLoop&>(loop), volume_name, attachment_id, device, store_, incoming_volumes_,
       connection_count_, [this, attachment_id](SocketExport& destroyed) {
         if (!keeps_connections_ || destroyed.get_connection_count() == 0) return;
         SuspendedExport suspended = destroyed.suspend_connections();

@@ -208,7 +208,7 @@ void Queue::handle_completion(uint16_t head_index, uint32_t written_bytes) {
   ring_->complete_chain(head_index, written_bytes);
   if (--request_count_ == 0 && is_stopping_) environment_.context.schedule_update();
   if (std::exchange(is_publication_scheduled_, true)) return;
-  environment_.reactor.schedule_flush(Reactor::FlushPhase::kShortOutput, lifetime_.guard([this] {
+  environment_.reactor.schedule_flush(IoLoop::FlushPhase::kShortOutput, lifetime_.guard([this] {
     is_publication_scheduled_ = false;
     if (is_started()) publish_completions();
   }));

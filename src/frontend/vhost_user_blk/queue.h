@@ -12,13 +12,13 @@ namespace remora::vhost {
 // Drives one virtqueue. After a notification from the guest the ring is polled, with further
 // notifications suppressed, until it has been empty for a while or the reactor sleeps. The requests
 // that complete in one iteration are published together, with at most one interrupt.
-class Queue final : private Reactor::DescriptorHandler,
-                    private Reactor::Poller,
+class Queue final : private IoLoop::DescriptorHandler,
+                    private IoLoop::Poller,
                     private RequestExecutor::Listener {
  public:
   // What the queues of one connection share.
   struct Environment {
-    Reactor& reactor;
+    IoLoop& reactor;
     ExportContext& context;
     GuestMemory& memory;
     RequestExecutor& executor;

@@ -15,7 +15,7 @@ class Server {
   // new reads wait.
   static constexpr size_t kMaxConnectionCount = 4;
 
-  Server(Reactor& reactor, ExportContext& context, Session::Registry* registry = nullptr)
+  Server(IoLoop& reactor, ExportContext& context, Session::Registry* registry = nullptr)
       : reactor_(reactor), context_(context), registry_(registry) {}
 
   void accept(FileDescriptor socket);
@@ -35,7 +35,7 @@ class Server {
  private:
   absl::Status add_connection(FileDescriptor socket);
 
-  Reactor& reactor_;
+  IoLoop& reactor_;
   ExportContext& context_;
   Session::Registry* const registry_;
   std::list<Session> sessions_;

@@ -13,7 +13,7 @@ constexpr size_t kBatchMessageCount = 64;
 
 }  // namespace
 
-Session::Session(Reactor& reactor, ExportContext& context, Registry* registry,
+Session::Session(IoLoop& reactor, ExportContext& context, Registry* registry,
                  ConnectionRecord::Pointer record)
     : reactor_(reactor),
       context_(context),
@@ -23,6 +23,7 @@ Session::Session(Reactor& reactor, ExportContext& context, Registry* registry,
       executor_(context, memory_, record_->get_committed_ranges()),
       backend_(Queue::Environment{reactor, context, memory_, executor_}) {
   reactor_.add_descriptor(record_->get_socket().get(), EPOLLIN, *this);
+  reactor_.add_move_listener(*this);
   close_on_error(restore_state());
 }
 
@@ -33,6 +34,7 @@ Session::~Session() {
 ConnectionRecord::Pointer Session::release_record() {
   if (!is_connected()) return nullptr;
   reactor_.remove_descriptor(record_->get_socket().get(), *this);
+  reactor_.remove_move_listener(*this);
   record_lock_.unlock();
   return std::move(record_);
 }

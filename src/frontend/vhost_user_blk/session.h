@@ -9,7 +9,7 @@ namespace remora::vhost {
 
 // Serves one client's connection. A session outlives its connection until the device has completed
 // its requests. An invalid message closes the connection, and so does the session's destruction.
-class Session final : private Reactor::DescriptorHandler {
+class Session final : private IoLoop::DescriptorHandler, private IoLoop::MoveListener {
  public:
   // Makes the connections of one attachment outlive this process.
   class Registry {
@@ -23,7 +23,7 @@ class Session final : private Reactor::DescriptorHandler {
   };
 
   // Continues from `record`. `registry` is null, or outlives the session.
-  Session(Reactor& reactor, ExportContext& context, Registry* registry,
+  Session(IoLoop& reactor, ExportContext& context, Registry* registry,
           ConnectionRecord::Pointer record);
   ~Session() override;
 
@@ -41,6 +41,8 @@ class Session final : private Reactor::DescriptorHandler {
   bool is_finished() const { return !is_connected() && executor_.is_idle(); }
 
  private:
+  void leave_thread() override { record_lock_.unlock(); }
+  void enter_thread() override { record_lock_.lock(); }
   void handle_events(uint32_t events) override;
   absl::Status restore_state();
   absl::Status receive_messages();
@@ -52,7 +54,7 @@ class Session final : private Reactor::DescriptorHandler {
   ConnectionRecord::GuestHistory get_guest_history() const;
   void close_on_error(const absl::Status& status);
 
-  Reactor& reactor_;
+  IoLoop& reactor_;
   ExportContext& context_;
   Registry* const registry_;
   ConnectionRecord::Pointer record_;

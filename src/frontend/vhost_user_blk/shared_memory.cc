@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <mutex>
+#include <shared_mutex>
 
 #include "base/check.h"
 #include "base/types.h"
@@ -16,7 +17,9 @@ namespace {
 // locks the process's memory map. A slice is one huge page.
 constexpr size_t kSliceBytes = 2 * kMiB;
 
-constinit thread_local SharedMemory* first_mapping = nullptr;
+// The signal handler may lock it, because its holders access no mapping.
+std::shared_mutex list_mutex;
+constinit SharedMemory* first_mapping = nullptr;
 struct sigaction previous_bus_action;
 
 // Returns the offset of the next slice.
@@ -69,16 +72,17 @@ absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::map_file(SharedDescr
 
 SharedMemory::SharedMemory(SharedDescriptor file, FileRange range, MutableBytes mapping,
                            MutableBytes bytes)
-    : file_(std::move(file)),
-      range_(range),
-      mapping_(mapping),
-      bytes_(bytes),
-      next_(std::exchange(first_mapping, this)) {}
+    : file_(std::move(file)), range_(range), mapping_(mapping), bytes_(bytes) {
+  const std::scoped_lock lock(list_mutex);
+  next_ = std::exchange(first_mapping, this);
+}
 
 SharedMemory::~SharedMemory() {
+  std::unique_lock lock(list_mutex);
   SharedMemory** link = &first_mapping;
   while (*link != this) link = &(*link)->next_;
   *link = next_;
+  lock.unlock();
   if (mapping_.size() <= kSliceBytes) {
     munmap(mapping_.data(), mapping_.size());
     return;
@@ -91,9 +95,12 @@ SharedMemory::~SharedMemory() {
 }
 
 bool SharedMemory::release_next_slice() {
+  const std::shared_lock lock(list_mutex);
   for (SharedMemory* memory = first_mapping; memory != nullptr; memory = memory->next_) {
-    if (memory->released_bytes_ < memory->mapping_.size()) {
-      memory->released_bytes_ = release_slice(memory->mapping_, memory->released_bytes_);
+    if (memory->released_bytes_ >= memory->mapping_.size()) continue;
+    if (const size_t offset = memory->released_bytes_.fetch_add(kSliceBytes);
+        offset < memory->mapping_.size()) {
+      release_slice(memory->mapping_, offset);
       return true;
     }
   }
@@ -110,6 +117,7 @@ bool SharedMemory::is_mapping_of(const FileDescriptor& file, FileRange range) co
 void SharedMemory::handle_bus_error(int /*signal_number*/, siginfo_t* information,
                                     void* /*context*/) {
   const auto address = reinterpret_cast<uintptr_t>(information->si_addr);
+  const std::shared_lock lock(list_mutex);
   for (SharedMemory* memory = first_mapping; memory != nullptr; memory = memory->next_) {
     const MutableBytes mapping = memory->mapping_;
     if (address - reinterpret_cast<uintptr_t>(mapping.data()) < mapping.size() &&

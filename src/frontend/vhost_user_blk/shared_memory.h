@@ -16,7 +16,7 @@ namespace remora::vhost {
 // A mapping of a client's file. The client may change the bytes at any time, and may truncate the
 // file. An access then does not raise SIGBUS: private zero pages replace the whole mapping, and
 // has_faulted() becomes true. So data that was read is valid only if that is false afterwards.
-// Thread ownership: the thread that created it.
+// Thread ownership: one thread at a time.
 class SharedMemory {
  public:
   static absl::StatusOr<std::unique_ptr<SharedMemory>> map_file(SharedDescriptor file,
@@ -25,8 +25,8 @@ class SharedMemory {
   SharedMemory& operator=(const SharedMemory&) = delete;
   ~SharedMemory();
 
-  // Drops the page-table entries of a slice of this thread's mappings, which stay usable. Returns
-  // false once it has visited them all.
+  // Drops the page-table entries of a slice of the process's mappings, which stay usable. Returns
+  // false once it has visited them all. Thread-safe.
   static bool release_next_slice();
 
   MutableBytes get_bytes() const { return bytes_; }
@@ -45,9 +45,9 @@ class SharedMemory {
   FileRange range_;
   MutableBytes mapping_;  // The whole pages that contain `bytes_`.
   MutableBytes bytes_;
-  size_t released_bytes_ = 0;
+  std::atomic<size_t> released_bytes_ = 0;
   volatile std::sig_atomic_t has_faulted_ = 0;
-  SharedMemory* next_;  // In the list of this thread's mappings.
+  SharedMemory* next_;  // In the list of all mappings.
 };
 
 }  // namespace remora::vhost
