@@ -42,6 +42,8 @@
 namespace remora {
 namespace {
 
+// A volume connects to its remote members at once, possibly in its guest's pause.
+constexpr size_t kHandshakeThreadCount = 4;
 constexpr Duration kPollInterval = 250ms;
 // A store that is slow, but not unresponsive, may need this long for a checkpoint.
 constexpr Duration kReloadProbeTimeout = 60s;
@@ -82,8 +84,8 @@ class Daemon {
     REMORA_ASSIGN_OR_RETURN(auto reactor, Reactor::create({.name = thread_name}));
     auto daemon = std::make_unique<Daemon>(std::move(reactor), std::move(signals));
     const auto revocations = std::make_shared<RevocationList>();
-    REMORA_ASSIGN_OR_RETURN(daemon->network_,
-                            create_network(*daemon->reactor_, config.tls, revocations));
+    REMORA_ASSIGN_OR_RETURN(daemon->network_, create_network(*daemon->reactor_, config.tls,
+                                                             revocations, kHandshakeThreadCount));
     daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls,
                                  /*detects_restores=*/true);
     daemon->revocation_watch_ = watch_revocations(*daemon->etcd_, revocations);

@@ -12,8 +12,8 @@ namespace remora {
 // Thread ownership: the control thread.
 class VolumeLoops {
  public:
-  // Further volumes share loops.
-  static constexpr size_t kLoopCount = 64;
+  // Further volumes share loops. Each loop has its own connections, which a restart must open.
+  static constexpr size_t kLoopCount = 32;
 
   // All arguments outlive this object. Stores run on the first `store_count` reactors. With
   // `may_join_stores`, a volume with a light load moves to its local store's thread.

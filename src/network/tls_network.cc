@@ -8,9 +8,12 @@
 namespace remora {
 namespace {
 
+// The first one also accepts.
+using HandshakeThreads = std::vector<std::shared_ptr<HandshakeThread>>;
+
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(IoLoop& reactor, std::shared_ptr<HandshakeThread> handshakes)
+  TlsNetwork(IoLoop& reactor, HandshakeThreads handshakes)
       : reactor_(reactor), handshakes_(std::move(handshakes)) {}
 
   absl::StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
@@ -19,7 +22,8 @@ class TlsNetwork final : public Network {
     if (!socket.ok()) return socket.status();
     std::string bound_address = get_local_address(socket->get());
     return std::make_unique<SocketListener>(reactor_, *std::move(socket), std::move(bound_address),
-                                            handshakes_, wrap_in_stream(std::move(on_accept)));
+                                            handshakes_.front(),
+                                            wrap_in_stream(std::move(on_accept)));
   }
 
   absl::StatusOr<std::unique_ptr<Listener>> listen_unix(const std::string& path,
@@ -34,11 +38,12 @@ class TlsNetwork final : public Network {
   std::unique_ptr<Stream> connect(const std::string& address,
                                   const std::string& peer_name) override {
     auto stream = std::make_unique<SocketStream>(reactor_);
-    handshakes_->connect(reactor_, address, peer_name, stream->make_connect_callback());
+    handshakes_[connection_count_++ % handshakes_.size()]->connect(reactor_, address, peer_name,
+                                                                   stream->make_connect_callback());
     return stream;
   }
 
-  const std::shared_ptr<HandshakeThread>& get_handshakes() const { return handshakes_; }
+  const HandshakeThreads& get_handshakes() const { return handshakes_; }
 
  private:
   SocketListener::AcceptCallback wrap_in_stream(AcceptCallback on_accept) {
@@ -48,13 +53,15 @@ class TlsNetwork final : public Network {
   }
 
   IoLoop& reactor_;
-  std::shared_ptr<HandshakeThread> handshakes_;
+  HandshakeThreads handshakes_;
+  size_t connection_count_ = 0;
 };
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Network>> create_network(
-    Reactor& reactor, const TlsFiles& files, std::shared_ptr<RevocationList> revocations) {
+absl::StatusOr<std::unique_ptr<Network>> create_network(Reactor& reactor, const TlsFiles& files,
+                                                        std::shared_ptr<RevocationList> revocations,
+                                                        size_t handshake_thread_count) {
   absl::StatusOr<TlsContext> context = TlsContext::load(files);
   if (!context.ok()) return context.status();
   if (revocations == nullptr) {
@@ -62,11 +69,14 @@ absl::StatusOr<std::unique_ptr<Network>> create_network(
     if (!stored_revocations.ok()) return stored_revocations.status();
     revocations = *std::move(stored_revocations);
   }
-  absl::StatusOr<std::unique_ptr<Reactor>> handshake_reactor = Reactor::create();
-  if (!handshake_reactor.ok()) return handshake_reactor.status();
-  return std::make_unique<TlsNetwork>(
-      reactor, std::make_shared<HandshakeThread>(*std::move(handshake_reactor), *std::move(context),
-                                                 std::move(revocations)));
+  HandshakeThreads threads(handshake_thread_count);
+  for (auto& thread : threads) {
+    absl::StatusOr<std::unique_ptr<Reactor>> handshake_reactor = Reactor::create();
+    if (!handshake_reactor.ok()) return handshake_reactor.status();
+    thread = std::make_shared<HandshakeThread>(*std::move(handshake_reactor),
+                                               context->share_context(), revocations);
+  }
+  return std::make_unique<TlsNetwork>(reactor, std::move(threads));
 }
 
 std::unique_ptr<Network> share_network(const Network& network, IoLoop& reactor) {
@@ -75,7 +85,8 @@ std::unique_ptr<Network> share_network(const Network& network, IoLoop& reactor) 
 }
 
 void stop_handshakes(const Network& network) {
-  dynamic_cast<const TlsNetwork&>(network).get_handshakes()->stop();
+  for (const auto& thread : dynamic_cast<const TlsNetwork&>(network).get_handshakes())
+    thread->stop();
 }
 
 std::unique_ptr<Stream> connect_unix(Reactor& reactor, const std::string& path) {

@@ -64,7 +64,8 @@ void RequestRouter::add_volume_handlers(rpc::Server& server) {
   const auto forward = [this]<class Request>(const rpc::RawMethod& method, const Request& request,
                                              rpc::Payload payload, rpc::Responder responder) {
     const VolumeId id(request.volume_id());
-    const size_t index = workers_.assign_volume(id);
+    const size_t index =
+        workers_.assign_volume(id, /*is_guest_paused=*/method.id == rpc::kHostSwitchOver.id);
     if (std::is_same_v<Request, proto::HostMigrationRequest>) workers_.send_store_conditions(index);
     forward_call(rpc::Route::to_volume(id), method, payload, std::move(responder));
   };

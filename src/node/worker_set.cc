@@ -92,13 +92,17 @@ std::optional<size_t> WorkerSet::find_worker(const rpc::Route& route) {
          workers_.begin();
 }
 
-size_t WorkerSet::assign_volume(VolumeId id) {
+size_t WorkerSet::assign_volume(VolumeId id, bool is_guest_paused) {
   const auto [entry, is_new] = assignments_.try_emplace(id);
   Assignment& assignment = entry->second;
   if (is_new) {
     const auto first = workers_.begin() + static_cast<ptrdiff_t>(first_volume_index_);
-    assignment.index = std::ranges::min_element(first, workers_.end(), {}, &Worker::volume_count) -
-                       workers_.begin();
+    const auto shared_count =
+        std::clamp(static_cast<ptrdiff_t>(first_volume_index_ - store_worker_count_), ptrdiff_t{1},
+                   workers_.end() - first);
+    const auto last = is_guest_paused ? first + shared_count : workers_.end();
+    assignment.index =
+        std::ranges::min_element(first, last, {}, &Worker::volume_count) - workers_.begin();
   }
   if (!std::exchange(assignment.is_counted, true)) ++workers_[assignment.index].volume_count;
   return assignment.index;

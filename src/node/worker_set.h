@@ -29,7 +29,8 @@ class WorkerSet {
   // Returns nothing for a store that is not open. Assigns a volume that never had a thread.
   std::optional<size_t> find_worker(const rpc::Route& route);
   // A volume keeps its worker until the daemon stops.
-  size_t assign_volume(VolumeId id);
+  // One whose guest is paused shares the connections of the first workers, to need few handshakes.
+  size_t assign_volume(VolumeId id, bool is_guest_paused = false);
 
   // Runs task(IoWorker&) on that worker's thread. Thread-safe.
   template <class Function>

@@ -35,6 +35,14 @@ absl::StatusOr<TlsContext> TlsContext::load(TlsFiles files) {
   return context;
 }
 
+TlsContext TlsContext::share_context() const {
+  TlsContext result(files_);
+  SSL_CTX_up_ref(context_.get());
+  result.context_.reset(context_.get());
+  result.loaded_times_ = loaded_times_;
+  return result;
+}
+
 OpenSslPointer<SSL> TlsContext::create_connection() {
   if (read_modification_times() != loaded_times_) {
     const absl::Status status = load_files();

@@ -18,6 +18,8 @@ class TlsContext {
   // Fails, naming the file, unless `files` hold an unexpired certificate, its key and an authority.
   static absl::StatusOr<TlsContext> load(TlsFiles files);
 
+  // Returns a context for another thread.
+  TlsContext share_context() const;
   // Reloads the files if one has changed. While that fails, the previous ones stay in use.
   OpenSslPointer<SSL> create_connection();
 
