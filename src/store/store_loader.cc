@@ -1,5 +1,7 @@
 #include "store/store_loader.h"
 
+#include "base/parallel.h"
+#include "base/status_macros.h"
 #include "store/format/superblock.h"
 
 namespace remora::store {
@@ -15,8 +17,13 @@ absl::Status read_checkpoint(MapReader& reader, uint64_t max_segment_count,
     return absl::OkStatus();
   }));
   status.Update(checkpoint.rows.load_rows(reader, checkpoint.header.number(), max_segment_count));
-  status.Update(checkpoint.page_log->load_checkpoint(reader, checkpoint.header));
   return status;
+}
+
+absl::Status read_page_log(MapReader& reader, PageLog& page_log) {
+  proto::StoreCheckpoint header;
+  REMORA_RETURN_IF_ERROR(read_row(reader, {Table::kCheckpoint}, header));
+  return page_log.load_checkpoint(reader, header);
 }
 
 absl::Status check_pairing(const proto::Superblock& superblock,
@@ -56,18 +63,26 @@ StoreLoader::StoreLoader(EventLoop& loop, Disk& disk, MapDatabase& database,
 }
 
 void StoreLoader::load_checkpoint(const absl::StatusOr<proto::Superblock>& superblock) {
-  device_.read_map(
+  // In a large store, each takes about a second.
+  std::array<MapDatabase::ReadJob, 2> jobs{
       [this](MapReader& reader) {
         checkpoint_status_ =
             read_checkpoint(reader, disk_bytes_ / kMinSegmentBytes, store_.checkpoint);
         return absl::OkStatus();
       },
-      [this, superblock](IoError) {
-        if (const absl::Status status = check_store(superblock, checkpoint_status_); !status.ok()) {
-          finish_loading(status);
-        } else {
-          scan_log();
-        }
+      [this](MapReader& reader) {
+        page_log_status_ = read_page_log(reader, *store_.checkpoint.page_log);
+        return absl::OkStatus();
+      }};
+  run_in_parallel(
+      jobs,
+      [this](MapDatabase::ReadJob& job, const auto& finish) {
+        device_.read_map(std::move(job), [finish](IoError) { finish(); });
+      },
+      [this, superblock] {
+        checkpoint_status_.Update(page_log_status_);
+        const absl::Status status = check_store(superblock, checkpoint_status_);
+        status.ok() ? scan_log() : finish_loading(status);
       });
 }
 

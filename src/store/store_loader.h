@@ -43,7 +43,9 @@ class StoreLoader {
   const StoreOptions& options_;
   ResultCallback<LoadedStore> done_;
   LoadedStore store_;
-  absl::Status checkpoint_status_;  // With `store_.checkpoint`, belongs to the read job.
+  // With `store_.checkpoint`, these two belong to the read jobs.
+  absl::Status checkpoint_status_;
+  absl::Status page_log_status_;
   std::optional<LogScanner> scanner_;
 };
 

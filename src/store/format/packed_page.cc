@@ -110,7 +110,7 @@ struct PackedPage::Layout {
     return entry.has_data() ? entry.address.value() - header.base_address : 0;
   }
 
-  BlockEntry load_entry(const std::byte* page, size_t index) const {
+  [[gnu::always_inline]] BlockEntry load_entry(const std::byte* page, size_t index) const {
     const Sequence version(header.base_version + versions.load_field(page, index));
     const uint64_t address = addresses.load_field(page, index);
     if (address == 0) return {.version = version};

@@ -12,13 +12,15 @@ struct PageCache::Load {
   PageRead read;
   Disk::Completion done;
   size_t pending_count = read.get_extents().size();
+  bool is_repeated = false;
   bool has_failed = false;
 };
 
-void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done) {
+void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done, bool is_repeated) {
   const auto load = std::make_shared<Load>(storage_.get_log(), std::move(ids), std::move(done));
+  load->is_repeated = is_repeated;
   if (!load->read.are_all_in_log())
-    return load_pages_in_job(load->ids, std::move(load->done), /*is_repeated=*/false);
+    return load_pages_in_job(load->ids, std::move(load->done), is_repeated);
   for (const PageExtent& extent : load->read.get_extents()) {
     device_.read_page_extent(extent, [this, load](IoError error) {
       load->has_failed |= error != IoError::kNone;
@@ -29,6 +31,8 @@ void PageCache::load_pages(std::vector<PageId> ids, Disk::Completion done) {
 
 void PageCache::finish_log_read(Load& load) {
   const bool has_moved_page = load.read.has_moved_page();
+  if (has_moved_page && !load.has_failed && !load.is_repeated)
+    return load_pages(load.ids, std::move(load.done), /*is_repeated=*/true);
   absl::InlinedVector<PackedPage, 2> pages;
   while (!load.has_failed && !has_moved_page && pages.size() < load.ids.size()) {
     std::optional<PackedPage> page = load.read.find_page(pages.size(), storage_.get_geometry());

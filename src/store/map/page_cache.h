@@ -14,8 +14,8 @@ class PageCache : public PageLru {
       : PageLru(capacity_bytes), device_(device), storage_(storage) {}
 
   // Reads the page log from the event loop. Only if a page is not found there, or has moved during
-  // the read, does it use a job of the map database.
-  void load_pages(std::vector<PageId> ids, Disk::Completion done);
+  // two reads, does it use a job of the map database.
+  void load_pages(std::vector<PageId> ids, Disk::Completion done, bool is_repeated = false);
   // Called when the database has changed, before cached pages are brought up to date.
   void invalidate_loads() { ++generation_; }
 

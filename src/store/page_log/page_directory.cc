@@ -92,8 +92,10 @@ void PageDirectory::visit_locations(
 PageDirectory::Locations PageDirectory::find_locations(std::span<const PageId> ids) const {
   Locations locations;
   locations.reserve(ids.size());
-  const std::shared_lock lock(mutex_);
-  for (const PageId& id : ids) locations.push_back(get_location(get_directory_key(id)));
+  for (const PageId& id : ids) {
+    const std::scoped_lock lock(mutex_);
+    locations.push_back(get_location(get_directory_key(id)));
+  }
   return locations;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <shared_mutex>
 
+#include "base/priority_mutex.h"
 #include "store/format/map_rows.h"
 #include "store/page_log/page_block.h"
 
@@ -56,9 +56,7 @@ class PageDirectory {
   size_t write_group_row(const GroupKey& key, std::span<const Change> changes,
                          uint64_t checkpoint_number, MapBatch& batch);
 
-  // Exclusive only while one group is inserted or removed, because the event loop waits while the
-  // holder's thread is preempted.
-  mutable std::shared_mutex mutex_;
+  mutable PriorityMutex mutex_;  // Held for one lookup, insertion or removal of a group.
   absl::btree_map<GroupKey, std::unique_ptr<Group>> groups_;
   // With the number of the oldest checkpoint whose change the group's row lacks, ascending.
   std::deque<std::pair<uint64_t, GroupKey>> dirty_groups_;

@@ -8,6 +8,8 @@
 #include <optional>
 #include <string>
 
+#include "base/priority_mutex.h"
+
 namespace remora {
 
 // In the directory of a map database.
@@ -35,7 +37,7 @@ class DeletionDetector {
   std::optional<std::string> find_deleted_file();
 
  private:
-  std::mutex mutex_;                        // Never held during a call that may block.
+  PriorityMutex mutex_;                     // Never held during a call that may block.
   std::map<std::string, int> descriptors_;  // By file name.
   // Of the last scan of `descriptors_`, which found no deleted file.
   absl::Time scan_time_ = absl::InfinitePast();
