@@ -7,7 +7,10 @@ namespace remora::store {
 namespace {
 
 constexpr uint64_t kMinSliceSize = 48;
+constexpr uint64_t kMaxSliceSize = 768;
 constexpr Duration kSlicePause = 20us;
+// About ten times the cost of retiring one entry.
+constexpr Duration kPausePerEntry = 4us;
 
 }  // namespace
 
@@ -62,7 +65,7 @@ void Checkpointer::start_checkpoint() {
 
 void Checkpointer::freeze_replicas() {
   std::optional<std::vector<FrozenReplica>> replicas = replicas_.freeze_replicas();
-  if (!replicas) return slice_timer_.start(kSlicePause, [this] { freeze_replicas(); });
+  if (!replicas) return pause_before(&Checkpointer::freeze_replicas);
   job_.replicas = *std::move(replicas);
   log_.wait_until_durable(job_.checkpoint.log_position(), 0,
                           continue_with(&Checkpointer::sync_data));
@@ -137,7 +140,16 @@ void Checkpointer::confirm_checkpoint() {
 uint64_t Checkpointer::get_slice_size() const {
   const double backlog = trigger_.get_backlog() + (1.0 * segments_.get_round_segment_count() /
                                                    geometry_.get_cleaning_round_segments());
-  return static_cast<uint64_t>(kMinSliceSize * std::clamp(2 * backlog * backlog, 1.0, 16.0));
+  const auto overdue_size = static_cast<uint64_t>(kMinSliceSize * 2 * backlog * backlog);
+  const uint64_t paused_size = last_pause_ / kPausePerEntry;
+  return std::clamp(std::max(overdue_size, paused_size), kMinSliceSize, kMaxSliceSize);
+}
+
+void Checkpointer::pause_before(void (Checkpointer::*step)()) {
+  slice_timer_.start(kSlicePause, [this, step, start_time = device_.get_loop().get_time()] {
+    last_pause_ = device_.get_loop().get_time() - start_time;
+    (this->*step)();
+  });
 }
 
 // Lookups still apply the frozen deltas, so they return no address in a segment that this frees.
@@ -154,7 +166,7 @@ void Checkpointer::update_segments() {
       return mark_emptied_chunks();
     }
   }
-  slice_timer_.start(kSlicePause, [this] { update_segments(); });
+  pause_before(&Checkpointer::update_segments);
 }
 
 void Checkpointer::mark_emptied_chunks() {
@@ -164,7 +176,7 @@ void Checkpointer::mark_emptied_chunks() {
        --count, chunks.pop_back()) {
     replicas_.find_replica(chunks.back().first)->get_map().mark_emptied(chunks.back().second);
   }
-  slice_timer_.start(kSlicePause, [this] { mark_emptied_chunks(); });
+  pause_before(&Checkpointer::mark_emptied_chunks);
 }
 
 void Checkpointer::retire_deltas() {
@@ -174,7 +186,7 @@ void Checkpointer::retire_deltas() {
     BlockMap& map = replicas_.find_replica(replica.key)->get_map();
     remaining_count -= map.retire_frozen_delta(remaining_count);
     if (remaining_count == 0) {
-      slice_timer_.start(kSlicePause, [this] { retire_deltas(); });
+      pause_before(&Checkpointer::retire_deltas);
       return;
     }
     map.set_merged_block_count(merger_.get_resident_rows().get_replica_blocks(replica.key));

@@ -44,6 +44,7 @@ class Checkpointer {
   void write_superblock(uint64_t min_checkpoint, void (Checkpointer::*step)());
   void complete_waiters(const absl::Status& status);
   uint64_t get_slice_size() const;
+  void pause_before(void (Checkpointer::*step)());
   // The steps, in order.
   void freeze_replicas();
   void sync_data();
@@ -70,6 +71,7 @@ class Checkpointer {
   std::vector<StatusCallback> waiters_;       // For the running checkpoint.
   std::vector<StatusCallback> next_waiters_;  // For the next one.
   Timer slice_timer_;
+  Duration last_pause_{};  // Between two slices. On a saturated thread, a whole iteration.
 };
 
 }  // namespace remora::store
