@@ -239,6 +239,16 @@ TEST_F(PageStorageTest, DamagedBlockFailsOnlyItsOwnPagesAlsoAfterCleaning) {
   EXPECT_EQ(check_pages(), absl::OkStatus());
 }
 
+TEST_F(PageStorageTest, LostWriteDoesNotRevealAnOlderPage) {
+  write_checkpoint({{kId, make_page(kId)}});
+  const std::string old_block = get_first_block_row();
+  for (int count = 0; count < 8; ++count) write_checkpoint({{kId, make_page(kId)}});
+  ASSERT_EQ(get_block(kId), 0);
+  ASSERT_EQ(restart(), absl::OkStatus());
+  get_first_block_row() = old_block;
+  EXPECT_TRUE(absl::IsDataLoss(check_pages()));
+}
+
 TEST_F(PageStorageTest, OlderOrEmptyPageFileIsDataLoss) {
   const auto is_block = [](const auto& row) {
     return row.first.starts_with(SimulatedMapState::kPageBlockPrefix);

@@ -20,9 +20,12 @@ bool PageBlockBuilder::try_add_record(const PageId& id, Bytes page) {
   return true;
 }
 
-uint32_t PageBlockBuilder::finish_block(uint64_t block_index, uint64_t checkpoint_number) {
+uint32_t PageBlockBuilder::finish_block(uint64_t block_index, uint8_t generation,
+                                        uint64_t checkpoint_number) {
   std::memset(block_.data() + size_bytes_, 0, block_.size() - size_bytes_);
-  PageBlockHeader header{.record_count = record_count_, .checkpoint_number = checkpoint_number};
+  PageBlockHeader header{.record_count = record_count_,
+                         .generation = generation,
+                         .checkpoint_number = checkpoint_number};
   copy_bytes(view_struct(header), block_.data());
   header.checksum = compute_block_checksum(block_, block_index);
   copy_bytes(view_struct(header), block_.data());

@@ -11,7 +11,8 @@ namespace remora::store {
 
 struct PageBlockHeader {
   uint32_t checksum = 0;  // Of the rest of the block, continued from the block's index.
-  uint32_t record_count = 0;
+  uint16_t record_count = 0;
+  uint16_t generation = 0;  // Of the segment. It differs if the device has lost the last write.
   uint64_t checkpoint_number = 0;  // Of the checkpoint that wrote the block.
 };
 
@@ -50,12 +51,12 @@ class PageBlockBuilder {
   // Returns false, and adds nothing, if the record does not fit.
   bool try_add_record(const PageId& id, Bytes page);
   // Writes the header and the padding. Returns the checksum.
-  uint32_t finish_block(uint64_t block_index, uint64_t checkpoint_number);
+  uint32_t finish_block(uint64_t block_index, uint8_t generation, uint64_t checkpoint_number);
 
  private:
   MutableBytes block_;
   size_t size_bytes_ = sizeof(PageBlockHeader);
-  uint32_t record_count_ = 0;
+  uint16_t record_count_ = 0;
 };
 
 // Returns nothing if the checksum is wrong.

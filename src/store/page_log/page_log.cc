@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/check.h"
 #include "base/status_macros.h"
@@ -22,6 +23,12 @@ uint64_t choose_segment_blocks(const Geometry& geometry) {
 
 }  // namespace
 
+uint8_t PageLog::get_generation(uint64_t block) const {
+  const uint64_t segment = block / segments_.get_segment_blocks();
+  const std::scoped_lock lock(generations_mutex_);
+  return segment < generations_.size() ? generations_[segment] : 0;
+}
+
 absl::Status PageLog::load_checkpoint(MapReader& reader, const proto::StoreCheckpoint& checkpoint) {
   const proto::PageLogState& state = checkpoint.page_log();
   if (state.segment_count() > 0) {
@@ -33,6 +40,7 @@ absl::Status PageLog::load_checkpoint(MapReader& reader, const proto::StoreCheck
     segments_ = PageSegments(state.segment_blocks(), state.segment_count());
   }
   published_number_ = checkpoint.number();
+  generations_.assign(state.segment_generations().begin(), state.segment_generations().end());
   end_block_ = state.end_block();
   last_block_checksum_ = state.last_block_checksum();
   REMORA_RETURN_IF_ERROR(directory_.load_rows(reader));
@@ -85,12 +93,19 @@ void PageLog::change_location(const PageId& id, PageLocation location) {
   changes_.push_back({key, location});
 }
 
+void PageLog::open_segment() {
+  end_block_ = segments_.take_free_segment();
+  const std::scoped_lock lock(generations_mutex_);
+  generations_.resize(segments_.get_segment_count());
+  ++generations_[end_block_ / segments_.get_segment_blocks()];
+}
+
 void PageLog::open_block() {
   close_block();
   if ((end_block_ - open_extent_.first_block) * kBlockBytes >= open_extent_.buffer.size()) {
     close_extent();
     const uint64_t offset = end_block_ % segments_.get_segment_blocks();
-    if (offset == 0) end_block_ = segments_.take_free_segment();
+    if (offset == 0) open_segment();
     const uint64_t block_count =
         std::min(kMaxExtentBlocks, segments_.get_segment_blocks() - offset);
     open_extent_ = {end_block_, Buffer(block_count * kBlockBytes)};
@@ -100,8 +115,10 @@ void PageLog::open_block() {
 }
 
 void PageLog::close_block() {
-  if (open_block_)
-    last_block_checksum_ = open_block_->finish_block(end_block_++, checkpoint_number_);
+  if (!open_block_) return;
+  last_block_checksum_ =
+      open_block_->finish_block(end_block_, get_generation(end_block_), checkpoint_number_);
+  ++end_block_;
   open_block_.reset();
 }
 
@@ -157,6 +174,7 @@ absl::Status PageLog::finish_checkpoint(PageFile& file, MapBatch& batch,
   if (!segments_.has_pages()) end_block_ = 0;
   state.set_segment_blocks(segments_.get_segment_blocks());
   state.set_segment_count(segments_.get_segment_count());
+  state.mutable_segment_generations()->assign(generations_.begin(), generations_.end());
   state.set_end_block(end_block_);
   state.set_last_block_checksum(last_block_checksum_);
   batch.on_durable = [this, &file] { publish_checkpoint(file); };

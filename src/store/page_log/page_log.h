@@ -10,13 +10,15 @@ namespace remora::store {
 // Appends pages to the page file, and cleans it. A checkpoint overwrites no block that the last
 // durable one refers to, so its batch is the only commit point.
 //
-// Thread ownership: any thread may call the first two methods. The rest belongs to the update job,
-// and must not be used again after an error.
+// Thread ownership: any thread may call the first three methods. The rest belongs to the update
+// job, and must not be used again after an error.
 class PageLog {
  public:
   const PageDirectory& get_directory() const { return directory_; }
   // No location that the directory has returned before this call is of a later checkpoint.
   uint64_t get_published_number() const { return published_number_; }
+  // Returns that of the segment with `block`, which changes when the segment is reused.
+  uint8_t get_generation(uint64_t block) const;
 
   // Fails with kDataLoss if the page file is not the one that `checkpoint` left.
   absl::Status load_checkpoint(MapReader& reader, const proto::StoreCheckpoint& checkpoint);
@@ -38,6 +40,7 @@ class PageLog {
 
  private:
   void change_location(const PageId& id, PageLocation location);
+  void open_segment();
   void open_block();
   void close_block();
   void close_extent();
@@ -48,6 +51,8 @@ class PageLog {
   PageDirectory directory_;
   std::atomic<uint64_t> published_number_ = 0;
   PageSegments segments_{1, 0};
+  mutable PriorityMutex generations_mutex_;
+  std::vector<uint8_t> generations_;  // By segment.
   uint64_t end_block_ = 0;  // Follows the last closed block. Zero while the log has no page.
   uint32_t last_block_checksum_ = 0;
   // The rest describes the running checkpoint.

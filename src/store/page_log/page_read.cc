@@ -48,6 +48,7 @@ std::optional<PackedPage> PageRead::find_page(size_t index, const Geometry& geom
   if (verified_block_ != block_index) {
     const std::optional<PageBlockHeader> header = verify_page_block(block, block_index);
     if (!header || header->checkpoint_number > max_checkpoint_number_) return std::nullopt;
+    if (header->generation != log_.get_generation(block_index)) return std::nullopt;
     verified_block_ = block_index;
   }
   Bytes record;
