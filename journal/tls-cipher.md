@@ -29,4 +29,4 @@ At 70,000 writes/s before this change: receiving from the NBD socket 24% (the cl
 two messages), remora's code 18%, TLS 18%, sending 16%, disk submission and interrupts 9%, copies 5%,
 CRC32C 4%.
 
-The provider can go once the oldest supported system has OpenSSL 3.1.
+A record layer of our own later replaced the provider: [copies-and-tls-records.md](copies-and-tls-records.md).
