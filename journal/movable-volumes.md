@@ -43,6 +43,19 @@ Single runs with three I/O threads, in µs of CPU per request on three hosts:
 
 So the indirection costs nothing measurable. These loads start balanced; the gain from an unbalanced start was not measured, and the balancer's thresholds are untuned.
 
+## A saturated link
+
+Three hosts share a loopback link of 1 Gbit/s with a queue of 10 ms. Three volumes write 1 MiB at depth 32, and a fourth on the same host writes 4 KiB 100 times a second.
+Its latency in ms, in two alternating runs:
+
+| Connections | p50 | p99 |
+|---|---|---|
+| For each thread | 206, 206 | 209, 210 |
+| For each volume | 8.5, 9.0 | 13, 13 |
+
+What remains is the link's own queue. Volumes that share a loop still wait for each other, because the delay window guarantees each large writer 96 MiB/s. Limiting
+that guarantee to small requests was not built.
+
 ## A mistake: handshakes
 
 Each loop has its own connections. That also keeps a neighbour's writes out of a large writer's socket buffer. In a large fleet it adds few
@@ -55,6 +68,8 @@ Eight VMs that migrate at once among six hosts, in ms, alternating:
 | 64 loops | 54, 38 | 160, 117 |
 | *Second sitting:* before | 35, 41, 44 | 66, 177, 84 |
 | 32 loops, four handshake threads, and a volume that arrives by a direct handover shares one of the first loops | 33, 93, 41 | 93, 198, 61 |
+| *Third sitting:* before | 42, 25 | 70, 41 |
+| The same three changes | 35, 24 | 47, 38 |
 
 The three changes were not timed alone, and the second sitting's noise exceeds any difference. It needs repeating on an idle machine, as does a restart with 48 volumes.
 

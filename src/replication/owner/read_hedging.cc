@@ -10,13 +10,14 @@ constexpr Duration kMinHedgeDelay = 2ms;
 constexpr Duration kMaxHedgeDelay = 20ms;
 // The estimate of the tail is stable when one latency in kTailOdds exceeds it.
 constexpr int kTailOdds = 256;
-constexpr int kTailGrowthDivisor = 16;
+// It must reach a new tail in few losses, or those would mark a healthy member as slow.
+constexpr int kTailGrowthDivisor = 4;
 constexpr uint64_t kRefillBytesPerMillisecond = 256;
 
 constexpr Duration kMinBackoff = 2ms;
 constexpr Duration kMaxBackoff = 2s;
-// A member is slow after three losses in a row, or while it loses more than one read in 17.
-constexpr int kLossPenalty = 16;
+// A member is slow after three losses in a row, or while it loses more than one read in 11.
+constexpr int kLossPenalty = 10;
 constexpr int kSlowLossScore = 3 * kLossPenalty;
 constexpr int kMaxLossScore = 4 * kLossPenalty;
 
