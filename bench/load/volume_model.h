@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include <array>
 #include <atomic>

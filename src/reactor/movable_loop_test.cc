@@ -17,10 +17,11 @@ struct EventSource final : IoLoop::DescriptorHandler, IoLoop::Poller, IoLoop::Mo
     loop.add_descriptor(readable.get(), EPOLLIN, *this);
     loop.add_poller(*this);
     loop.add_move_listener(*this);
-    repeat_event(kTimer, [this](auto next) { timer.start(1us, next); });
-    repeat_event(kFlush,
-                 [this](auto next) { loop.schedule_flush(IoLoop::FlushPhase::kBulkOutput, next); });
-    repeat_event(kWorker, [this](auto next) { loop.run_on_worker([] {}, next); });
+    repeat_event(kTimer, [this](const auto& next) { timer.start(1us, next); });
+    repeat_event(kFlush, [this](const auto& next) {
+      loop.schedule_flush(IoLoop::FlushPhase::kBulkOutput, next);
+    });
+    repeat_event(kWorker, [this](const auto& next) { loop.run_on_worker([] {}, next); });
   }
 
   void repeat_event(Kind kind, const std::function<void(std::function<void()>)>& schedule) {
