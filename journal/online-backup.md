@@ -62,3 +62,13 @@ Overlays use subclusters because 4 KiB clusters end at 8 TiB, QEMU's limit for t
 
 The export through a socket remains for `--host` with one detached volume, because a hypervisor's certificate may not
 send fill requests.
+
+## Shortening a chain
+
+An operator merged the oldest overlay with `qemu-img commit` and renamed the result. Later overlays refused it, correctly: its header still
+named the older sequence and checksum. Accepting such a file by its content was rejected without code, because an overlay does not record its
+base's checksum. `volume merge-export` instead writes the chain's content as a full export with the same `ExportPoint`. The checksum is a sum over
+blocks, so it does not change, and no overlay is rewritten. Committing into the base would write only the overlay's bytes, but a crash would
+then damage the only full copy.
+
+`restore --overwrite` from another volume's export now warns. Refusing it would break the documented restore into a copy, repeated with `--overwrite`.

@@ -141,6 +141,11 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
                     volume);
   add_image_commands(group, common, arguments.image);
   add_export_command(group, common, arguments.exports);
+  CLI::App& merge = add_command(group, common, "merge-export",
+                                "Make an incremental export independent of its bases",
+                                [&] { return merge_export(arguments.image.path); });
+  add_parsed_option(merge, "FILE", "", arguments.image.path, parse_path, "The export to rewrite")
+      ->required();
   add_salvage_command(group, common, arguments.salvage);
 
   auto& attach =

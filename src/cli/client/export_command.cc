@@ -33,6 +33,9 @@ struct VolumeExport {
 absl::Status add_volume(PlacementClient& client, ImageArguments image,
                         std::vector<VolumeExport>& exports) {
   REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(image.name));
+  if (image.path == "-")
+    return absl::InvalidArgumentError(
+        "an export needs a seekable file, not stdout; pass ./- for a file of that name");
   const fs::path path = fs::weakly_canonical(fs::absolute(image.path));
   for (const VolumeExport& other : exports) {
     if (other.image.name != image.name && other.description.path != path) continue;
@@ -231,6 +234,32 @@ CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_di
   REMORA_ASSIGN_OR_RETURN(const auto results, run_export_job(client, cluster_directory, targets));
   REMORA_RETURN_IF_ERROR(publish_images(exports, results));
   return describe_exports(exports, results);
+}
+
+CommandResult merge_export(const std::string& path) {
+  REMORA_ASSIGN_OR_RETURN(const auto chain, read_export_chain(path));
+  defer_termination_signals();
+  REMORA_ASSIGN_OR_RETURN(const auto source, verify_export(chain));
+  ExportFile description = source.file;
+  description.base = {.volume_id = description.point.volume_id};
+  description.backing_name.clear();
+  REMORA_ASSIGN_OR_RETURN(const auto file,
+                          PartialFile::create(description.path, /*may_overwrite=*/true));
+  Qcow2Writer writer(*file, Qcow2Layout{});
+  REMORA_RETURN_IF_ERROR(
+      copy_export(source, "Merging", std::bind_front(&Qcow2Writer::write_blocks, &writer)));
+  REMORA_RETURN_IF_ERROR(writer.finish_image(description.point));
+  REMORA_RETURN_IF_ERROR(
+      write_export_header(*file, description, /*base=*/{},
+                          description.identity.value_or(ExportIdentity()).owner_process_id));
+  REMORA_RETURN_IF_ERROR(file->publish());
+  Output output{{{"path", path}, {"merged_paths", Json::array()}},
+                fmt::format("{} is now a full export.\n", path)};
+  for (const ExportFile& base : std::span(chain).subspan(1)) {
+    output.json["merged_paths"].push_back(base.path.string());
+    output.text += fmt::format("It no longer needs {}.\n", base.path.string());
+  }
+  return output;
 }
 
 }  // namespace remora::cli

@@ -404,6 +404,13 @@ CommandResult restore_volume(PlacementClient& client, const ImageArguments& argu
     REMORA_ASSIGN_OR_RETURN(chain, read_export_chain(arguments.path));
     image.format = "qcow2";
     image.size_bytes = chain.front().point.size_bytes;
+    const VolumeId exported_id = chain.front().point.volume_id;
+    if (volume.ok() && exported_id != VolumeId() && exported_id != VolumeId(volume->volume_id())) {
+      print_diagnostic(
+          fmt::format("remora: warning: {} is an export of another volume, with id {:016x}; "
+                      "interrupt the verification to keep the content of volume {}",
+                      arguments.path, exported_id, arguments.name));
+    }
   } else {
     REMORA_ASSIGN_OR_RETURN(image, inspect_source(arguments));
   }
