@@ -174,7 +174,8 @@ class PartialRemovalTest : public testing::Test,
   WriteStream stream{process, links, share, *this};
   ReadHeat heat;
   Heartbeats heartbeats{process, volume.record, volume.revision, links, stream, heat, *this};
-  Membership membership{process, writer, links, stream, heartbeats};
+  WitnessQuorum witnesses{host, volume.record, volume.revision, links};
+  Membership membership{process, writer, links, witnesses, stream, heartbeats};
 
  private:
   void handle_commit(Instant /*issue_time*/) override {}
