@@ -15,7 +15,6 @@ namespace {
 
 // One such heartbeat is normal: a booting store reads the record while a seal is in flight.
 constexpr int kOutdatedHeartbeatWarningCount = 10;
-constexpr Duration kOwnerSilence = 5s;  // Exceeds two heartbeat intervals of an idle volume.
 
 void append_extent(std::vector<BlockExtent>& extents, uint64_t block_count, bool is_hole) {
   if (block_count == 0) return;

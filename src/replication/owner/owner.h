@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "replication/owner/claim_gate.h"
 #include "replication/owner/epoch_closer.h"
 #include "replication/owner/heartbeat_barrier.h"
 #include "replication/owner/member_announcer.h"
@@ -111,6 +112,7 @@ class Owner final : public BlockReader,
   void abandon_members(const proto::ChangeMembersRequest& request);
   void handle_record_change();
   void adopt_record();
+  void submit_claim(const Claim& claim, const CommandContext& command);
   void start_seal();
   void record_end_if_finished();
   void open_epoch();
@@ -144,6 +146,7 @@ class Owner final : public BlockReader,
   Membership membership_;
   MemberExclusion exclusion_;
   EpochCloser closer_;
+  std::optional<ClaimGate> claim_gate_;
   std::optional<Takeover> takeover_;
 
   int idle_round_count_ = 0;
