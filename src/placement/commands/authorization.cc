@@ -76,6 +76,7 @@ absl::Status HypervisorPolicy::restrict_request(proto::VolumeUpdate& request,
   if (request.has_size_bytes() || request.has_iops() || request.has_bytes_per_second()) {
     return make_denial("change a volume's size or limits");
   }
+  if (request.rollback_snapshot_id() != 0) return make_denial("roll back a volume");
   return restrict_request(static_cast<google::protobuf::Message&>(request), record);
 }
 
