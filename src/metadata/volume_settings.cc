@@ -1,6 +1,7 @@
 #include "metadata/volume_settings.h"
 
 #include "base/status_macros.h"
+#include "metadata/clones.h"
 
 namespace remora::metadata {
 namespace {
@@ -47,6 +48,8 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
   REMORA_RETURN_IF_ERROR(validate_io_limits(limits));
 
   record.set_size_bytes(size_bytes);
+  if (update.starts_flatten() && !get_ancestors(record).empty())
+    record.mutable_lineage()->set_is_flattening(true);
   if (sets_limits(update)) *record.mutable_limits() = limits;
   if (starts_restore) record.set_is_importing(true);
   if (update.finishes_import()) record.set_is_importing(false);

@@ -17,5 +17,7 @@ struct ExportArguments {
 CommandResult export_volumes(PlacementClient& client,
                              const std::filesystem::path& cluster_directory,
                              const ExportArguments& arguments);
+// Replaces an incremental export by a full one, which its overlays still accept as their base.
+CommandResult merge_export(const std::string& path);
 
 }  // namespace remora::cli

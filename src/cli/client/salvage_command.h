@@ -21,7 +21,7 @@ struct SalvageArguments {
 };
 
 CommandResult salvage_volume(PlacementClient& client,
-                             const std::filesystem::path& cluster_directory,
+
                              const SalvageArguments& arguments);
 
 }  // namespace remora::cli

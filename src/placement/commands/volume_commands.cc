@@ -1,6 +1,7 @@
 #include "placement/commands/volume_commands.h"
 
 #include "base/status_macros.h"
+#include "metadata/clones.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
@@ -30,7 +31,6 @@ constexpr int kMaxCreationAttempts = 3;
 constexpr int kMaxDeletionAttempts = 8;
 
 absl::Status validate_request(Context context, const proto::CreateVolumeRequest& request) {
-  REMORA_RETURN_IF_ERROR(metadata::validate_volume_size(request.size_bytes()));
   REMORA_RETURN_IF_ERROR(metadata::validate_io_limits(request.limits()));
   if (context.catalog.get_volumes_by_name().size() >= metadata::kMaxVolumeCount) {
     return absl::ResourceExhaustedError(
@@ -68,34 +68,102 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   return record;
 }
 
+absl::StatusOr<proto::VolumeRecord> make_clone_record(proto::VolumeRecord record,
+                                                      const proto::CreateVolumeRequest& request,
+                                                      const proto::VolumeRecord& parent) {
+  REMORA_ASSIGN_OR_RETURN(*record.mutable_lineage(),
+                          metadata::make_lineage(parent, request.parent().name()));
+  const proto::Ancestor& snapshot = record.lineage().ancestors(0);
+  if (request.size_bytes() == 0) record.set_size_bytes(snapshot.size_bytes());
+  REMORA_RETURN_IF_ERROR(metadata::validate_volume_size(record.size_bytes()));
+  if (record.size_bytes() >= snapshot.size_bytes()) return record;
+  return absl::InvalidArgumentError(
+      fmt::format("size_bytes={} is below the {} bytes of snapshot '{}'", record.size_bytes(),
+                  snapshot.size_bytes(), snapshot.name()));
+}
+
 }  // namespace
 
 void VolumeCommands::create_volume(const proto::CreateVolumeRequest& request,
                                    const CommandLimits& limits, StatusReply done) {
-  const CommandDeadline deadline = limits.deadline;
-  if (absl::Status status = validate_request(context_, request); !status.ok()) return done(status);
-  if (request.host().empty()) return choose_hosts(request, deadline, nullptr, std::move(done));
+  absl::Status status = metadata::validate_volume_size(request.size_bytes());
+  status.Update(validate_request(context_, request));
+  if (!status.ok()) return done(status);
+  choose_members(
+      request.host(),
+      on_success(std::move(done), [this, request, deadline = limits.deadline](
+                                      const std::vector<Addition>& members, StatusReply done) {
+        execute_creation(request, deadline, members, {}, std::move(done));
+      }));
+}
+
+void VolumeCommands::choose_members(const std::string& first_host, MembersCallback done) {
+  if (first_host.empty()) return choose_hosts(nullptr, std::move(done));
   context_.monitor.refresh_host(
-      request.host(), on_success(std::move(done),
-                                 [this, request, deadline](const HostView* host, StatusReply done) {
-                                   choose_hosts(request, deadline, host, std::move(done));
-                                 }));
+      first_host,
+      on_success(std::move(done), std::bind_front(&VolumeCommands::choose_hosts, this)));
 }
 
 // Hosts that have only just started matter only if the known ones do not suffice.
-void VolumeCommands::choose_hosts(const proto::CreateVolumeRequest& request,
-                                  CommandDeadline deadline, const HostView* first_host,
-                                  StatusReply done) {
+void VolumeCommands::choose_hosts(const HostView* first_host, MembersCallback done) {
   const auto members = plan_initial_members(context_.hosts, first_host);
-  if (members.ok() && std::ssize(*members) > kCopyCount) {
-    return execute_creation(request, deadline, *members, {}, std::move(done));
-  }
-  context_.monitor.refresh_all_hosts(
-      [this, request, deadline, first_host, done = std::move(done)]() mutable {
-        const auto members = plan_initial_members(context_.hosts, first_host);
-        if (!members.ok()) return done(members.status());
-        execute_creation(request, deadline, *members, {}, std::move(done));
-      });
+  if (members.ok() && std::ssize(*members) > kCopyCount) return done(members);
+  context_.monitor.refresh_all_hosts([this, first_host, done = std::move(done)]() mutable {
+    done(plan_initial_members(context_.hosts, first_host));
+  });
+}
+
+void VolumeCommands::clone_volume(const proto::CreateVolumeRequest& request,
+                                  const CommandLimits& limits, StatusReply done) {
+  absl::Status status = validate_request(context_, request);
+  status.Update(metadata::validate_volume_name(request.parent().volume()));
+  if (!status.ok()) return done(status);
+  const auto confirm_clone = [this](const VersionedVolume& volume, StatusReply done) {
+    confirm_change(context_, lifetime_, volume, ChangeKind::kSettings,
+                   [this, volume, done = std::move(done)](const absl::Status& result) mutable {
+                     result.ok() ? reply_to_creation(volume, std::move(done)) : done(result);
+                   });
+  };
+  const auto create_clone = [this, request, confirm_clone, deadline = limits.deadline](
+                                const std::vector<Addition>& members, StatusReply done) {
+    const proto::VolumeRecord record = make_record(context_, request, members);
+    context_.hosts.count_members(record, 1);
+    execute_cloning(request, record, deadline,
+                    [this, record, done = on_success(std::move(done), confirm_clone)](
+                        absl::StatusOr<VersionedVolume> volume) mutable {
+                      context_.hosts.count_members(record, -1);
+                      done(std::move(volume));
+                    });
+  };
+  choose_members(request.host(), on_success(std::move(done), create_clone));
+}
+
+// The condition on the parent's revision orders the creation and the start of a snapshot's
+// deletion.
+void VolumeCommands::execute_cloning(const proto::CreateVolumeRequest& request,
+                                     const proto::VolumeRecord& record, CommandDeadline deadline,
+                                     ResultCallback<VersionedVolume> done) {
+  const auto handle_result = [=, this](const TransactionResult& result,
+                                       ResultCallback<VersionedVolume> done) {
+    if (result.is_applied)
+      return context_.catalog.read_volume(VolumeId(record.id()),
+                                          report_unknown_outcome(std::move(done)));
+    if (result.current.at(1).revision == 0)
+      return execute_cloning(request, record, deadline, std::move(done));
+    done(absl::AlreadyExistsError(fmt::format("volume '{}' already exists", record.name())));
+  };
+  const auto send_transaction = [=, this](const VersionedVolume& parent,
+                                          ResultCallback<VersionedVolume> done) {
+    const auto clone = make_clone_record(record, request, parent.record);
+    if (!clone.ok()) return done(clone.status());
+    Transaction transaction = metadata::make_volume_transaction({}, &*clone);
+    transaction.conditions.push_back(
+        {metadata::get_volume_key(VolumeId(parent.record.id())), parent.revision});
+    context_.tokens.execute_transaction(deadline, std::move(transaction),
+                                        on_success(std::move(done), handle_result));
+  };
+  context_.catalog.read_volume(request.parent().volume(),
+                               on_success(std::move(done), send_transaction));
 }
 
 // An attempt that timed out may still be applied. It must not bring back a deleted volume, so each

@@ -44,8 +44,21 @@ void GuestQueue::set_owner(Owner* owner) {
   is_closed_ = false;
   owner_ = owner;
   has_started_ |= owner != nullptr;
+  flattener_.reset();
+  if (owner != nullptr)
+    start_flattener_if_requested(owner->get_effective_record().has_predecessor());
   reads_.set_reader(owner);
   writes_.set_owner(owner);
+}
+
+void GuestQueue::handle_write_progress(Sequence commit_point) {
+  writes_.handle_progress(commit_point);
+  if (owner_ != nullptr) start_flattener_if_requested(/*follows_migration=*/false);
+}
+
+void GuestQueue::start_flattener_if_requested(bool follows_migration) {
+  if (!flattener_ && owner_->get_effective_record().lineage().is_flattening())
+    flattener_.emplace(loop_, *owner_, writes_, follows_migration);
 }
 
 void GuestQueue::forward_reads(BlockReader& reader) {
