@@ -50,6 +50,9 @@ The policy now records whether the host was down when the command ran.
 - The upgrade from 0.4.1 seemed safe, because owners exclude a host that is down. If it has failed seconds earlier, they have not: both
   cases of `test_upgrade_works_just_after_a_member_has_failed` stalled. `remora-activate` now waits for the exclusion, and refuses
   while an owner is down. It never refuses once another machine has switched, since a half-activated cluster serves nothing.
+- A replica that its host created only after a restart, or after a metadata recovery, was never intact, although its store was.
+  A new volume that then lost two hosts waited for an operator, in 9 of 15,000 seeds. A store that has been continuous since the member
+  was chosen now proves the new replica. No seed lost data.
 
 ## Limits
 

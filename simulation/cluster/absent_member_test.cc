@@ -204,5 +204,51 @@ TEST_P(AbsentMemberTest, LossOfTheSpareDuringAMaintenanceIsRepaired) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, AbsentMemberTest, ::testing::Range<uint64_t>(1, 5));
 
+// The volume's record lists five members, of which no host has created the replica yet.
+class UncreatedReplicaTest : public AbsentMemberTest {
+ protected:
+  void SetUp() override {
+    simulation.emplace(GetParam(), spdlog::level::off, [](Parameters& parameters) {
+      remove_random_delays(parameters);
+      parameters.host_count = parameters.domain_count = 5;
+      parameters.placement_count = parameters.volume_count = parameters.max_device_count = 1;
+      parameters.host_replacement_delay = 1h;
+      parameters.loses_metadata = false;
+      parameters.workload.mean_burst_interval = 100ms;
+      parameters.workload.kinds = {RequestKind::kRead, RequestKind::kWrite};
+    });
+    ASSERT_TRUE(simulation->start_cluster());
+    cluster = &simulation->get_cluster();
+    volume = cluster->monitor.list_live_volumes().front();
+    cluster->parameters.workload.is_running = false;
+    ASSERT_EQ(volume->record.epoch(), 0);
+  }
+  Host& get_member_host(int index) {
+    return cluster->get_host(volume->record.members(index).host());
+  }
+};
+
+TEST_P(UncreatedReplicaTest, ReplicaCreatedAfterAProvenRestartIsIntact) {
+  for (const int index : {0, 1}) get_member_host(index).lose_host();
+  restart_hosts({&get_member_host(2)}, CrashKind::kProcess);
+  ASSERT_TRUE(simulation->run_for(1s));
+  EXPECT_TRUE(run_command(Command::kForcedAttach, get_member_host(3)));
+}
+
+TEST_P(UncreatedReplicaTest, ReplicaThatARollbackHasRemovedIsNotIntact) {
+  Host& rolled_back = get_member_host(2);
+  ASSERT_TRUE(simulation->run_for(100ms));
+  StorageSnapshot snapshot = rolled_back.get_device().take_snapshot();
+  ASSERT_TRUE(run_command(Command::kForcedAttach, get_member_host(0)));
+  ASSERT_TRUE(write_block(get_member_host(0)));
+  for (const int index : {0, 1}) get_member_host(index).get_process().crash();
+  restart_from_snapshot(rolled_back, std::move(snapshot));
+  ASSERT_TRUE(simulation->run_for(1s));
+  EXPECT_FALSE(run_command(Command::kForcedAttach, get_member_host(3)));
+  check_recovery_after_healing();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, UncreatedReplicaTest, ::testing::Range<uint64_t>(1, 5));
+
 }  // namespace
 }  // namespace remora::sim

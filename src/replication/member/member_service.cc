@@ -287,6 +287,11 @@ absl::Status MemberService::create_member(const ReplicaAddress& address,
   }
   Replica& replica = *context_.store.find_replica(id);
   store_record(replica, record, volume.revision);
+  // A store that has lost nothing since the member was chosen has acknowledged nothing for it. A
+  // rebuilt record has boot_count=0, because the member may date from the host's first boot.
+  const uint64_t chosen_boot_count = std::max<uint64_t>(entry->boot_count(), 1);
+  if (chosen_boot_count >= context_.continuity.intact_since_boot_count)
+    store_confirmation(replica, context_.continuity.intact_since_boot_count);
   members_[id] =
       std::make_unique<Member>(context_, replica, entry->boot_count() != host_.boot_count);
   return absl::OkStatus();
