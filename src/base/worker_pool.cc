@@ -51,6 +51,12 @@ void WorkerPool::submit_task(Callback<void()> task) {
   }
 }
 
+bool WorkerPool::ensure_thread() {
+  const std::scoped_lock lock(mutex_);
+  if (threads_.empty() && !is_stopping_) try_start_thread();
+  return !threads_.empty();
+}
+
 void WorkerPool::start_retry_thread() {
   get_retry_pool().submit_task([] {});
 }

@@ -25,6 +25,8 @@ class WorkerPool {
   ~WorkerPool();
 
   void submit_task(Callback<void()> task);
+  // Creates a thread if the pool has none. Returns false if that fails.
+  bool ensure_thread();
 
   // After this call, a pool that cannot create its first thread keeps its tasks and tries again.
   // Before it, submit_task() may block in that case.

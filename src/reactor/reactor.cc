@@ -140,10 +140,16 @@ void Reactor::add_poller(Poller& poller) { pollers_.push_back(&poller); }
 void Reactor::remove_poller(Poller& poller) { std::ranges::replace(pollers_, &poller, nullptr); }
 
 void Reactor::run_on_worker(Callback<void()> task, Callback<void()> done) {
-  workers_.submit_task([this, task = std::move(task), done = std::move(done)]() mutable {
+  auto run_task = [this, task = std::move(task), done = std::move(done)]() mutable {
     task();
     post(std::move(done));
-  });
+  };
+  // At the process's thread limit, a queued task would stop its connection.
+  if (workers_.ensure_thread()) {
+    workers_.submit_task(std::move(run_task));
+  } else {
+    run_task();
+  }
 }
 
 void Reactor::run_iteration() {
