@@ -72,7 +72,7 @@ class BootScenarioTest : public ScenarioFixture {
     host.get_process().crash();
     StorageSnapshot snapshot = host.get_device().take_snapshot();
     for (auto& [key, value] : snapshot.map_rows) {
-      if (key.starts_with('P')) ++value.back();
+      if (key.starts_with(SimulatedMapState::kPageBlockPrefix)) ++value.back();
     }
     restart_from_snapshot(host, std::move(snapshot));
     ASSERT_TRUE(cluster->run_until([&] { return is_corrupt(host); }, 60s));

@@ -172,7 +172,9 @@ def test_compare_rejects_an_unknown_row(tmp_path):
 
 @requires_rig
 def test_real_shape_drains_under_all_conditions(tmp_path):
-    result = run_module("bench.real", f"{SMALL_RIG_ARGUMENTS} --output-directory {tmp_path}")
+    # The cleaner works in bursts, so its rate needs a step of several seconds.
+    result = run_module("bench.real",
+                        f"{SMALL_RIG_ARGUMENTS} --duration 5 --output-directory {tmp_path}")
     assert result.returncode == 0, result.stderr
     assert "| `real`: conditions held (1 is yes) | 1 |" in result.stdout
     assert "ratio to the floor" in result.stdout

@@ -212,6 +212,11 @@ def test_bad_backup_changes_nothing(cluster, tmp_path):
     assert Volume(cluster, "db", MIB).run("attach", "--host host0")["epoch"] == 1
 
 
+def get_takeover_quorum(volume):
+    """Returns three of five witnesses, without the owner."""
+    return [*volume.get_remote_hosts(), volume.get_hosts_without_copy()[-1]]
+
+
 def roll_back_forced_attach(guest, new_hosts, save_etcd, restore_etcd):
     """Returns the new attachment's URI. Only hosts that have missed the takeover run afterwards."""
     volume, cluster = guest.volume, guest.volume.cluster
@@ -245,7 +250,7 @@ def test_rolled_back_data_directory_of_etcd_keeps_a_former_owner_fenced(cluster,
     """L19: the fenced owner has etcd, a spare, and two free hosts."""
     guest = create_filled_guest(cluster, 4 * MIB)
     fenced_handle, fenced_uri = guest.handle, guest.uri
-    new_hosts = [*guest.volume.get_remote_hosts(), guest.volume.get_hosts_without_copy()[-1]]
+    new_hosts = get_takeover_quorum(guest.volume)
     uri = roll_back_forced_attach(guest, new_hosts,
                                   lambda: copy_etcd_directory(cluster, tmp_path / "member"),
                                   lambda: restore_etcd_directory(cluster, tmp_path / "member"))
@@ -273,12 +278,12 @@ def test_owner_serves_after_a_restart_of_etcd_with_two_members_lost(cluster):
     guest.check_content()
 
 
-@pytest.mark.cluster(nodes=4)
+@pytest.mark.cluster(nodes=7)
 def test_restored_snapshot_freezes_hosts_that_know_nothing_newer(cluster, tmp_path):
     """L19: the fenced owner would otherwise get a lease from etcd."""
     guest = create_filled_guest(cluster, 4 * MIB)
     fenced_handle, fenced_uri = guest.handle, guest.uri
-    new_hosts = guest.volume.get_remote_hosts()
+    new_hosts = get_takeover_quorum(guest.volume)
     path = tmp_path / "etcd.db"
     uri = roll_back_forced_attach(guest, new_hosts, lambda: save_etcd_snapshot(cluster, path),
                                   lambda: restore_etcd_snapshot(cluster, path))
