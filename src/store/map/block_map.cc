@@ -101,6 +101,8 @@ void BlockMap::load_group(GroupIndex index, const ChunkGroup& group) {
 }
 
 void BlockMap::put_block(BlockIndex block, const BlockEntry& entry) {
+  page_versions_.raise_bounds(groups_[get_group(get_chunk(block))], get_chunk(block),
+                              get_page_bit(get_page(block)), entry.version);
   raise_max_version(get_chunk(block), entry.version);
   BlockEntry& current = active_->blocks[block];
   if (!snapshots_.empty()) retain_block(block, current, entry);
@@ -159,9 +161,11 @@ uint64_t BlockMap::zero_in_chunk(BlockIndex first_block, BlockIndex end_block, S
     return block_count;
   }
   const ChunkIndex chunk = get_chunk(first_block);
+  const uint16_t begin = get_chunk_offset(first_block);
+  page_versions_.raise_bounds(groups_[get_group(chunk)], chunk,
+                              get_overlapped_pages(begin, begin + block_count), version);
   ChunkSummary& summary = raise_max_version(chunk, version);
   ChunkChange& change = active_->chunks.try_emplace(active_->chunks.end(), chunk)->second;
-  const uint16_t begin = get_chunk_offset(first_block);
   const uint32_t page_mask = summary.page_mask & get_overlapped_pages(begin, begin + block_count);
   if (!snapshots_.empty()) retain_displaced_zeros(first_block, end_block, version);
   if (block_count < kBlocksPerChunk) {
@@ -213,11 +217,13 @@ const ChunkSummary& BlockMap::get_summary(ChunkIndex chunk) const {
 
 uint32_t BlockMap::get_page_mask(ChunkIndex chunk, Sequence min_version) const {
   const ChunkSummary& summary = get_summary(chunk);
-  if (summary.zero_version >= min_version || summary.has_page(get_zero_page(chunk))) {
-    return kAllPages;
+  const uint32_t changed_pages = page_versions_.get_page_mask(chunk, min_version);
+  if (summary.zero_version >= min_version || summary.has_page(get_zero_page(chunk)) ||
+      (changed_pages & ~summary.page_mask) == 0) {
+    return changed_pages;
   }
-  return summary.page_mask | get_delta_page_mask(*frozen_, chunk) |
-         get_delta_page_mask(*active_, chunk);
+  return changed_pages & (summary.page_mask | get_delta_page_mask(*frozen_, chunk) |
+                          get_delta_page_mask(*active_, chunk));
 }
 
 bool BlockMap::is_loaded(BlockIndex block) const {
@@ -246,7 +252,7 @@ Page BlockMap::get_page_entries(PageIndex index) const {
   return entries;
 }
 
-uint32_t BlockMap::get_version_page_mask(ChunkIndex chunk) const {
+uint32_t BlockMap::get_version_page_mask(ChunkIndex chunk, Sequence min_version) const {
   const ChunkSummary& summary = get_summary(chunk);
   uint32_t mask = summary.page_mask | summary.history_mask;
   for (const MapDelta* delta : {frozen_.get(), active_.get()}) {
@@ -254,7 +260,7 @@ uint32_t BlockMap::get_version_page_mask(ChunkIndex chunk) const {
     if (change != nullptr && !change->zero_runs.empty()) mask |= kZeroPageBit;
     mask |= get_delta_page_mask(*delta, chunk);
   }
-  return mask;
+  return mask & (kZeroPageBit | page_versions_.get_page_mask(chunk, min_version));
 }
 
 void BlockMap::apply_unmerged_changes(ChunkIndex chunk, VersionRuns& runs) const {

@@ -7,6 +7,7 @@
 #include "store/format/chunk_group.h"
 #include "store/format/version_runs.h"
 #include "store/map/page_cache.h"
+#include "store/map/page_versions.h"
 
 namespace remora::store {
 
@@ -58,8 +59,9 @@ class BlockMap {
   BlockEntry get_entry(BlockIndex block) const;
   Page get_page_entries(PageIndex index) const;
 
-  // Returns the pages of `chunk`, with its zero page, that may have a current or retained version.
-  uint32_t get_version_page_mask(ChunkIndex chunk) const;
+  // Returns the pages of `chunk`, with its zero page, that may have a current or retained version
+  // of at least `min_version`.
+  uint32_t get_version_page_mask(ChunkIndex chunk, Sequence min_version = {}) const;
   // `runs` has the versions in the database's rows of `chunk`. Applies what those rows may lack, if
   // get_merge_count() has not changed since before they were read. The result is not resolved.
   void apply_unmerged_changes(ChunkIndex chunk, VersionRuns& runs) const;
@@ -101,6 +103,7 @@ class BlockMap {
   std::unique_ptr<MapDelta> frozen_;
   // A cached page is valid only while its bit of `page_mask` is set.
   absl::btree_map<GroupIndex, ChunkGroup> groups_;  // None is empty.
+  PageVersions page_versions_;
   ChunkBitmap data_chunks_;
   uint64_t drop_count_ = 0;
   uint64_t merge_count_ = 0;

@@ -38,7 +38,8 @@ void VersionQuery::select_chunks(const BlockMap& map) {
       const uint32_t requested_pages =
           kZeroPageBit |
           get_overlapped_pages(first_block - origin, std::min(end - origin, kBlocksPerChunk));
-      const uint32_t page_mask = map.get_version_page_mask(chunk) & requested_pages;
+      const uint32_t page_mask =
+          map.get_version_page_mask(chunk, filter_.min_version) & requested_pages;
       if (chunks_.empty() || chunks_.back().index != chunk) chunks_.push_back({.index = chunk});
       chunks_.back().page_mask |= page_mask;
       cost += kPageCost * std::popcount(page_mask);
