@@ -138,18 +138,15 @@ TEST_F(BoundedWorkTest, MemoryFollowsTheWrittenChunksAndNotTheirSpread) {
   EXPECT_LT(mallinfo2().uordblks, initial_bytes + (kChunkCount * kKiB));
 }
 
-TEST_F(BoundedWorkTest, BackgroundReadSubmitsItsScatteredBlocksTogether) {
+TEST_F(BoundedWorkTest, ReadJoinsBlocksThatAreNearEachOtherInAnyOrder) {
   std::vector<BlockIndex> blocks(kMaxTransferBlocks);
   std::iota(blocks.begin(), blocks.end(), BlockIndex());
-  for (const BlockIndex block : blocks) ASSERT_EQ(write(block.value(), 1), IoError::kNone);
+  for (const BlockIndex block : blocks)
+    ASSERT_EQ(write(block.value() * 7 % kMaxTransferBlocks, 1), IoError::kNone);
   const uint64_t initial_count = disk.get_counters().read_count;
-  get_replica().read_blocks(blocks, Sequence(1), ReadPriority::kBackground,
-                            [](IoError, const BlockData&) {});
-  EXPECT_EQ(disk.get_counters().read_count, initial_count + blocks.size());
-  // The next one waits, because a guest is active.
-  get_replica().read_blocks(blocks, Sequence(1), ReadPriority::kBackground,
-                            [](IoError, const BlockData&) {});
-  EXPECT_EQ(disk.get_counters().read_count, initial_count + blocks.size());
+  std::vector<Sequence> versions;
+  ASSERT_EQ(read(get_replica(), blocks, versions, Sequence(1)), IoError::kNone);
+  EXPECT_LE(disk.get_counters().read_count, initial_count + 2);  // One for each segment.
 }
 
 TEST_F(BoundedWorkTest, TrimContinuesAfterARestart) {

@@ -17,8 +17,10 @@ void BackgroundQueue::finish_request(uint64_t size_bytes) {
 void BackgroundQueue::start_requests() {
   const Instant now = loop_.get_time();
   while (!waiting_.empty()) {
+    const Duration wait = now - waiting_.front().submit_time;
     const uint64_t window_bytes =
-        kMinCostBytes * (1 + ((now - waiting_.front().submit_time) / kGrowthInterval));
+        kMinCostBytes + std::max(kMinCostBytes * (wait / kGrowthInterval),
+                                 waiting_.front().size_bytes * (wait / kRequestGrowthInterval));
     if (now < idle_time_ && cost_in_flight_bytes_ >= window_bytes + extra_window_bytes_) return;
     Request request = std::move(waiting_.front());
     waiting_.pop_front();

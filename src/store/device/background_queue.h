@@ -7,7 +7,8 @@
 
 namespace remora::store {
 
-// Admits the disk requests of fills, cleaning and the scrub, which yield to those of guests.
+// Admits the writes of fills and the requests of cleaning and the scrub, which yield to those of
+// guests.
 //
 // A device serves requests roughly in order, so a guest's request waits for all background requests
 // in flight. While guests are active, these therefore get a small window. It grows with the wait of
@@ -18,6 +19,8 @@ class BackgroundQueue {
   static constexpr uint64_t kMinCostBytes = 32 * kKiB;
   // Each such wait adds kMinCostBytes to the window.
   static constexpr Duration kGrowthInterval = 4ms;
+  // If that is more, each such wait adds the size of the request.
+  static constexpr Duration kRequestGrowthInterval = 1ms;
   // There is no window once guests have been idle for this long.
   static constexpr Duration kIdleDelay = 100ms;
 

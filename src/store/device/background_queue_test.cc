@@ -52,5 +52,13 @@ TEST_F(BackgroundQueueTest, WindowGrowsWithTheWaitOfTheOldestRequest) {
   EXPECT_EQ(started_count, 1 + 3);
 }
 
+TEST_F(BackgroundQueueTest, LargeRequestsOverlapOnceTheyWait) {
+  queue.record_guest_request();
+  submit_requests(8, 128 * kKiB);
+  scheduler.run_for(BackgroundQueue::kRequestGrowthInterval);
+  queue.finish_request(128 * kKiB);
+  EXPECT_EQ(started_count, 1 + 2);
+}
+
 }  // namespace
 }  // namespace remora::store

@@ -5,6 +5,12 @@
 #include "base/check.h"
 
 namespace remora::store {
+namespace {
+
+// Reading this many unneeded blocks costs less than another request.
+constexpr uint64_t kMaxGapBlocks = 4;
+
+}  // namespace
 
 void BlockReader::read_blocks(ReplicaState& state, std::span<const BlockIndex> blocks,
                               Sequence min_version, ReadPriority priority, ReadCallback done) {
@@ -38,11 +44,7 @@ void BlockReader::start_read(ReplicaState& state, ReadIterator read,
   REMORA_CHECK(blocks.empty() || get_chunk(blocks.back()).value() < state.get_info().chunk_count);
   read->priority = priority;
   read->blocks.assign(blocks.begin(), blocks.end());
-  const uint64_t drop_count = state.get_map().get_drop_count();
-  if (priority == ReadPriority::kGuest) return look_up_entries(read, min_version, drop_count);
-  // With one request per extent, scattered blocks would be read one at a time.
-  device_.get_background_queue().submit_request(
-      blocks.size() * kBlockBytes, [=, this] { look_up_entries(read, min_version, drop_count); });
+  look_up_entries(read, min_version, state.get_map().get_drop_count());
 }
 
 void BlockReader::look_up_entries(ReadIterator read, Sequence min_version, uint64_t drop_count) {
@@ -128,46 +130,71 @@ BlockReader::ReadIterator BlockReader::add_read(const ReplicaState& state, ReadC
 
 void BlockReader::read_entries(ReadIterator read) {
   const auto& entries = read->entries;
+  auto& indexes = read->disk_indexes;
   read->buffer = Buffer(entries.size() * kBlockBytes);
-  // Adjacent blocks on the disk are read as one extent, which ends before `index`.
-  uint32_t extent_blocks = 0;
   for (uint32_t index = 0; index < entries.size(); ++index) {
     const BlockEntry& entry = entries[index];
-    const Bytes pending = entry.has_data() ? log_.find_pending_block(entry.address) : Bytes();
-    const bool is_on_disk = entry.has_data() && pending.empty();
-    if (extent_blocks > 0 && (!is_on_disk || entry.address != entries[index - 1].address + 1)) {
-      read_extent(read, index - extent_blocks, extent_blocks);
-      extent_blocks = 0;
-    }
     std::byte* const destination = read->buffer.data() + (index * kBlockBytes);
-    if (is_on_disk) {
-      segments_.pin(geometry_.get_segment(entry.address));
-      ++extent_blocks;
-    } else if (entry.has_data()) {
+    if (!entry.has_data()) {
+      std::memset(destination, 0, kBlockBytes);
+    } else if (const Bytes pending = log_.find_pending_block(entry.address); !pending.empty()) {
       std::memcpy(destination, pending.data(), kBlockBytes);
     } else {
-      std::memset(destination, 0, kBlockBytes);
+      segments_.pin(geometry_.get_segment(entry.address));
+      indexes.push_back(index);
     }
   }
-  if (extent_blocks > 0) read_extent(read, entries.size() - extent_blocks, extent_blocks);
+  std::ranges::sort(indexes, {}, [&](uint8_t index) { return entries[index].address; });
+  for (uint8_t begin = 0, end = 1; begin < indexes.size(); ++end) {
+    if (end < indexes.size()) {
+      const Address last = entries[indexes[end - 1]].address;
+      const Address next = entries[indexes[end]].address;
+      // A gap in another segment may never have been written.
+      const bool may_have_gap = geometry_.get_segment(last) == geometry_.get_segment(next);
+      if (next - last <= 1 + (may_have_gap ? kMaxGapBlocks : 0)) continue;
+    }
+    read_extent(read, std::exchange(begin, end), end);
+  }
   if (read->pending_extent_count == 0) device_.defer([this, read] { verify_entries(read); });
 }
 
-void BlockReader::read_extent(ReadIterator read, uint32_t first_index, uint32_t block_count) {
+void BlockReader::read_extent(ReadIterator read, uint8_t begin, uint8_t end) {
   ++read->pending_extent_count;
-  const Address address = read->entries[first_index].address;
-  Buffer buffer = read->buffer.slice(first_index * kBlockBytes, block_count * kBlockBytes);
-  auto done = [this, read, first_index, block_count](IoError error) {
-    if (error != IoError::kNone) {
-      std::memset(read->buffer.data() + (first_index * kBlockBytes), 0, block_count * kBlockBytes);
-    }
-    for (const BlockEntry& entry : std::span(read->entries).subspan(first_index, block_count)) {
-      segments_.unpin(geometry_.get_segment(entry.address));
-    }
-    if (--read->pending_extent_count == 0) verify_entries(read);
-  };
+  const std::span indexes = std::span(read->disk_indexes).subspan(begin, end - begin);
+  const Address address = read->entries[indexes.front()].address;
+  const uint64_t block_count = read->entries[indexes.back()].address - address + 1;
   if (read->priority == ReadPriority::kGuest) device_.get_background_queue().record_guest_request();
-  device_.read(address, std::move(buffer), done);
+  if (block_count == indexes.size() && std::ranges::is_sorted(indexes) &&
+      block_count == indexes.back() - indexes.front() + 1U) {
+    return device_.read(
+        address, read->buffer.slice(indexes.front() * kBlockBytes, block_count * kBlockBytes),
+        [=, this](IoError error) { finish_extent(read, begin, end, error, {}); });
+  }
+  const Buffer extent(block_count * kBlockBytes);
+  device_.read(address, extent, [=, this](IoError error) {
+    if (error == IoError::kNone) return finish_extent(read, begin, end, error, extent.bytes());
+    // The unreadable sector may be in a gap.
+    for (uint8_t position = begin; position < end; ++position)
+      read_extent(read, position, position + 1);
+    --read->pending_extent_count;
+  });
+}
+
+void BlockReader::finish_extent(ReadIterator read, uint8_t begin, uint8_t end, IoError error,
+                                Bytes extent) {
+  const Address first_address = read->entries[read->disk_indexes[begin]].address;
+  for (const uint8_t index : std::span(read->disk_indexes).subspan(begin, end - begin)) {
+    const BlockEntry& entry = read->entries[index];
+    std::byte* const destination = read->buffer.data() + (index * kBlockBytes);
+    if (error != IoError::kNone) {
+      std::memset(destination, 0, kBlockBytes);
+    } else if (!extent.empty()) {
+      copy_bytes(extent.subspan((entry.address - first_address) * kBlockBytes, kBlockBytes),
+                 destination);
+    }
+    segments_.unpin(geometry_.get_segment(entry.address));
+  }
+  if (--read->pending_extent_count == 0) verify_entries(read);
 }
 
 void BlockReader::verify_entries(ReadIterator read) {
@@ -229,9 +256,6 @@ void BlockReader::fail_read(ReadIterator read, IoError error) {
 }
 
 void BlockReader::finish_read(ReadIterator read, IoError error, BlockData data) {
-  if (read->priority == ReadPriority::kBackground) {
-    device_.get_background_queue().finish_request(read->blocks.size() * kBlockBytes);
-  }
   error = replicas_.check_replica(read->replica_key, error);
   ReadCallback done = std::move(read->done);
   const Buffer buffer = std::move(read->buffer);

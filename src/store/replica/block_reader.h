@@ -47,6 +47,8 @@ class BlockReader {
     std::optional<Sequence> snapshot;
     ReadPriority priority = ReadPriority::kGuest;
     Buffer buffer;
+    // Of the entries that are read from the disk, by address.
+    absl::InlinedVector<uint8_t, kMaxTransferBlocks> disk_indexes;
     int pending_extent_count = 0;
     ReadCallback done;
   };
@@ -62,7 +64,10 @@ class BlockReader {
   void read_unless_outdated(ReadIterator read, ReplicaState& state, Sequence min_version,
                             uint64_t drop_count);
   void read_entries(ReadIterator read);
-  void read_extent(ReadIterator read, uint32_t first_index, uint32_t block_count);
+  // Makes one request for the entries [begin, end) of `disk_indexes`.
+  void read_extent(ReadIterator read, uint8_t begin, uint8_t end);
+  // `extent` is empty if the request has read into the buffer of `read`.
+  void finish_extent(ReadIterator read, uint8_t begin, uint8_t end, IoError error, Bytes extent);
   void verify_entries(ReadIterator read);
   void report_damage(ReadIterator read, uint64_t damaged_mask);
   void report_damaged_versions(ReadIterator read, uint64_t damaged_mask);
