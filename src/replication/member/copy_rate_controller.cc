@@ -2,131 +2,168 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 namespace remora {
 namespace {
 
-constexpr Duration kWindowDuration = 25ms;
+constexpr Duration kWindowDuration = 5ms;
 // After this long without a guest's request, copies get the whole device.
 constexpr Duration kIdleDelay = 250ms;
-constexpr int kWindowsPerPause = 16;
-constexpr double kReferenceWeight = 0.25;  // Of the newest window without copies.
-constexpr double kToleratedSlowdown = 1.2;
-// Copies may always raise the p99 to this. On a fast device, a fifth is less than one slice takes.
-constexpr Duration kToleratedLatency = 300us;
-constexpr size_t kMaxWindowLatencyCount = 1000;
-// A queue this long outlasts the windows without copies, which then look no better.
-constexpr Duration kOverloadLatency = kWindowDuration / 4;
-// The device cannot serve both its guests and the minimum rate, which then falls. It recovers
-// slowly, so that the guests' backlog empties.
-constexpr Duration kBacklogLatency = kWindowDuration / 2;
-constexpr double kLowestMinRateShare = 1.0 / 8;
-constexpr double kMinRateRecoveryFactor = 1.01;
-// Of one window, so that one stall does not end the copies.
-constexpr double kMaxRateFactor = 1.4;
+// After each late request of a standing queue.
+constexpr Duration kBackoffDuration = 1ms;
+
+// On a fast device, a quarter of the p99 is less than one slice takes.
+constexpr LatencySignal::Tolerance kWriteTolerance{1.25, 300us};
+// A read of flash waits for the program of a page, whatever the rate of the writes.
+constexpr LatencySignal::Tolerance kReadTolerance{1.25, 600us};
+// For repairs, and for other copies up to the minimum rate.
+constexpr LatencySignal::Tolerance kUrgentTolerance{1.4, 1ms};
+// The guaranteed rate is the minimum rate divided by this.
+constexpr uint64_t kGuaranteedRateDivisor = 8;
+constexpr uint64_t kGuaranteedRepairRateDivisor = 4;
+
+// A pause first lets the queues empty, for a multiple of the reference p99. Without guests, that
+// still shows the CongestionController the transit time of an idle network.
+constexpr Duration kPauseInterval = 500ms;
+constexpr int kSettlingFactor = 4;
+constexpr Duration kMinSettlingDuration = 5ms;
+constexpr Duration kMaxSettlingDuration = 100ms;
+constexpr Duration kReferenceDuration = 25ms;
+
+constexpr double kAchievedRateWeight = 0.25;
 // A limit far above what the device or network delivers would only fill their queues, and would
 // need many windows to take effect when guests slow down.
-constexpr double kMaxLimitPerAchievedRate = 1.5;
+constexpr double kMaxLimitPerAchievedRate = 2;
 // Copies count as reaching a rate that is at most this much above theirs.
-constexpr double kReachedRateFactor = 1.25;
+constexpr double kReachedRateFactor = 1.5;
 
 }  // namespace
 
-bool CopyRateController::Signal::has_median_above(Duration latency) const {
-  return 2 * std::ranges::count_if(latencies, [=](Duration sample) { return sample >= latency; }) >
-         std::ssize(latencies);
-}
-
-std::optional<double> CopyRateController::Signal::finish_window(bool has_copied) {
-  if (latencies.empty()) return std::nullopt;
-  const auto p99 = latencies.begin() + (std::ssize(latencies) * 99 / 100);
-  std::ranges::nth_element(latencies, p99);
-  const double log_p99 = std::log(p99->count());
-  const bool is_overloaded = has_median_above(kOverloadLatency);
-  latencies.clear();
-  if (!has_copied) {
-    reference_log_p99 = std::lerp(reference_log_p99.value_or(log_p99), log_p99, kReferenceWeight);
-  }
-  if (!reference_log_p99 || is_overloaded) return 1 / kMaxRateFactor;
-  // Proportional and symmetric in the logarithm, so that the noise of one window's p99 cancels out.
-  const double tolerated_p99 = std::max<double>(kToleratedSlowdown * std::exp(*reference_log_p99),
-                                                kToleratedLatency.count());
-  return std::clamp(std::sqrt(tolerated_p99 / std::exp(log_p99)), 1 / kMaxRateFactor,
-                    kMaxRateFactor);
+CopyRateController::CopyRateController(EventLoop& loop, CopyRates rates)
+    : loop_(loop), rates_(rates) {
+  for (Signal& signal : signals_) signal.bytes_per_second = rates.max_bytes_per_second;
 }
 
 void CopyRateController::record_latency(Signal& signal, Instant start_time) {
   const Instant now = loop_.get_time();
-  advance_window(now);
   last_request_time_ = now;
-  if (signal.latencies.size() < kMaxWindowLatencyCount) {
-    signal.latencies.push_back(std::max<Duration>(now - start_time, 1us));
-  }
+  advance_window(now);
+  signal.latency.record_latency(now - start_time, is_reference_window_);
+  if (signal.latency.has_standing_queue()) backoff_end_time_ = now + kBackoffDuration;
 }
 
-void CopyRateController::record_copy(uint64_t size_bytes) {
+void CopyRateController::record_copy(uint64_t size_bytes, bool is_repair) {
   last_copy_time_ = loop_.get_time();
-  window_copied_bytes_ += size_bytes;
+  if (is_repair) last_repair_time_ = last_copy_time_;
+  unmeasured_bytes_ += size_bytes;
 }
 
-uint64_t CopyRateController::get_bytes_per_second() {
+double CopyRateController::get_bytes_per_second() {
   advance_window(loop_.get_time());
-  return static_cast<uint64_t>(bytes_per_second_);
+  return get_last_bytes_per_second();
+}
+
+uint64_t CopyRateController::get_backoff_bytes_per_second(bool is_repair) const {
+  return get_last_bytes_per_second() >= static_cast<double>(rates_.min_bytes_per_second)
+             ? rates_.min_bytes_per_second
+             : get_guaranteed_bytes_per_second(is_repair);
+}
+
+uint64_t CopyRateController::get_guaranteed_bytes_per_second(bool is_repair) const {
+  if (is_rate_fixed()) return rates_.max_bytes_per_second;
+  return std::max<uint64_t>(rates_.min_bytes_per_second /
+                                (is_repair ? kGuaranteedRepairRateDivisor : kGuaranteedRateDivisor),
+                            1);
+}
+
+bool CopyRateController::has_guests(Instant now) const {
+  return now <= last_request_time_ + kIdleDelay;
+}
+
+const CopyRateController::Signal& CopyRateController::get_slowest_signal() const {
+  return *std::ranges::min_element(signals_, {}, &Signal::bytes_per_second);
 }
 
 CopyRateController::Bottleneck CopyRateController::get_bottleneck() const {
   const double reachable_rate = kReachedRateFactor * achieved_bytes_per_second_;
   if (limit_ && static_cast<double>(*limit_) <= reachable_rate) return Bottleneck::kLimit;
-  if (bytes_per_second_ > reachable_rate) return Bottleneck::kTransfer;
-  return bytes_per_second_ < static_cast<double>(rates_.max_bytes_per_second)
-             ? slowest_signal_
-             : Bottleneck::kMaxRate;
+  const Signal& slowest = get_slowest_signal();
+  if (slowest.bytes_per_second > reachable_rate) return Bottleneck::kTransfer;
+  if (slowest.bytes_per_second >= static_cast<double>(rates_.max_bytes_per_second))
+    return Bottleneck::kMaxRate;
+  return &slowest == &signals_[kCommits] ? Bottleneck::kCommitLatency : Bottleneck::kDeviceLatency;
+}
+
+LatencySignal::Tolerance CopyRateController::get_tolerance(const Signal& signal,
+                                                           Instant now) const {
+  if (signal.bytes_per_second <= static_cast<double>(rates_.min_bytes_per_second) ||
+      now <= last_repair_time_ + kIdleDelay) {
+    return kUrgentTolerance;
+  }
+  return &signal == &signals_[kReads] ? kReadTolerance : kWriteTolerance;
 }
 
 void CopyRateController::advance_window(Instant now) {
   if (now < window_end_time_) return;
-  const Duration wall_time = loop_.get_wall_time().time_since_epoch();
-  window_end_time_ = now + (kWindowDuration - wall_time % kWindowDuration);
-  const uint64_t copied_bytes = std::exchange(window_copied_bytes_, 0);
-  const double achieved_rate =
-      static_cast<double>(copied_bytes) / convert_to_seconds(kWindowDuration);
-  if (copied_bytes > 0) {
-    achieved_bytes_per_second_ = std::midpoint(achieved_bytes_per_second_, achieved_rate);
+  // At a low rate most windows have no slice.
+  if (!is_window_paused_) unmeasured_duration_ += now - window_start_time_;
+  if (unmeasured_bytes_ > 0 && unmeasured_duration_ >= kWindowDuration / 2) {
+    const double rate = static_cast<double>(std::exchange(unmeasured_bytes_, 0)) /
+                        convert_to_seconds(std::exchange(unmeasured_duration_, {}));
+    achieved_bytes_per_second_ = std::lerp(achieved_bytes_per_second_, rate, kAchievedRateWeight);
   }
-  if (device_.latencies.empty() && commits_.latencies.empty()) {
-    if (last_request_time_ + kIdleDelay < now) bytes_per_second_ = rates_.max_bytes_per_second;
-    return;
-  }
-  const bool has_backlog =
-      device_.has_median_above(kBacklogLatency) || commits_.has_median_above(kBacklogLatency);
-  min_rate_share_ =
-      std::clamp(min_rate_share_ * (has_backlog ? 1 / kMaxRateFactor : kMinRateRecoveryFactor),
-                 kLowestMinRateShare, 1.0);
-  double factor = kMaxRateFactor;
-  bool needs_reference = wall_time / kWindowDuration % kWindowsPerPause == 0;
-  for (Signal* signal : {&device_, &commits_}) {
-    const std::optional<double> signal_factor = signal->finish_window(copied_bytes > 0);
-    if (signal_factor && *signal_factor < factor) {
-      factor = *signal_factor;
-      slowest_signal_ =
-          signal == &device_ ? Bottleneck::kDeviceLatency : Bottleneck::kCommitLatency;
-    }
-    needs_reference |= signal_factor && !signal->reference_log_p99;
-  }
-  if (copied_bytes > 0) {
-    return set_rate(factor * std::min(bytes_per_second_, kMaxLimitPerAchievedRate * achieved_rate),
-                    needs_reference);
-  }
-  // Copies that begin under load begin slowly.
-  if (last_copy_time_ + kIdleDelay < now) bytes_per_second_ = rates_.min_bytes_per_second;
+  window_start_time_ = now;
+  window_end_time_ =
+      now + (kWindowDuration - loop_.get_wall_time().time_since_epoch() % kWindowDuration);
+  if (is_rate_fixed()) return;
+  const bool is_copying = now <= last_copy_time_ + kIdleDelay;
+  const bool needs_reference =
+      std::ranges::any_of(signals_, &LatencySignal::needs_reference, &Signal::latency);
+  update_rates(is_copying, now);
+  if (is_copying && now >= resume_time_) schedule_pause(needs_reference, now);
+  // A pause ends with a window, but the two clocks are not read at the same instant.
+  const Duration remaining_pause = resume_time_ - window_end_time_ + kWindowDuration / 2;
+  is_window_paused_ = remaining_pause > 0s;
+  is_reference_window_ = !is_copying || (is_window_paused_ && remaining_pause < kReferenceDuration);
 }
 
-void CopyRateController::set_rate(double bytes_per_second, bool needs_reference) {
-  if (rates_.min_bytes_per_second >= rates_.max_bytes_per_second) return;
-  bytes_per_second_ = std::clamp<double>(
-      bytes_per_second, min_rate_share_ * rates_.min_bytes_per_second, rates_.max_bytes_per_second);
-  if (needs_reference) resume_time_ = window_end_time_;
+void CopyRateController::update_rates(bool is_copying, Instant now) {
+  const auto min_rate = static_cast<double>(rates_.min_bytes_per_second);
+  const auto max_rate = static_cast<double>(rates_.max_bytes_per_second);
+  const double highest_rate =
+      std::clamp(kMaxLimitPerAchievedRate * achieved_bytes_per_second_, min_rate, max_rate);
+  for (Signal& signal : signals_) {
+    const double log_factor = signal.latency.finish_window(is_reference_window_);
+    if (!has_guests(now)) {
+      signal.bytes_per_second = max_rate;
+    } else if (!is_copying) {
+      signal.bytes_per_second = min_rate;  // Copies that begin under load begin slowly.
+    } else if (!is_window_paused_) {
+      // Only kUrgentTolerance takes the rate below the minimum.
+      const double lowest_rate = signal.bytes_per_second > min_rate
+                                     ? min_rate
+                                     : get_guaranteed_bytes_per_second(/*is_repair=*/false);
+      signal.bytes_per_second =
+          std::clamp(signal.bytes_per_second * std::exp(log_factor), lowest_rate, highest_rate);
+    }
+    signal.latency.start_window(get_tolerance(signal, now));
+  }
+}
+
+void CopyRateController::schedule_pause(bool needs_reference, Instant now) {
+  Duration settling_duration = kMinSettlingDuration;
+  for (const Signal& signal : signals_) {
+    settling_duration = std::clamp(kSettlingFactor * signal.latency.get_reference_p99(),
+                                   settling_duration, kMaxSettlingDuration);
+  }
+  const Duration pause_duration = settling_duration + (has_guests(now) ? kReferenceDuration : 0s);
+  const Duration remaining_interval =
+      kPauseInterval - loop_.get_wall_time().time_since_epoch() % kPauseInterval;
+  if (remaining_interval <= pause_duration) {
+    resume_time_ = now + remaining_interval;
+  } else if (needs_reference && now >= resume_time_ + kIdleDelay) {
+    resume_time_ = now + pause_duration;
+  }
 }
 
 }  // namespace remora

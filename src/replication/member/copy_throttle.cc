@@ -9,11 +9,11 @@ namespace {
 
 // Unused time that later slices may spend, so that timer latency does not lower the rate.
 constexpr Duration kMaxBurst = 250us;
-// Guests' requests run between iterations of the event loop.
-constexpr int kMaxStartsPerIteration = 2;
 constexpr Duration kPausePollInterval = 10ms;
 // A switchover makes up to three synced writes, and each can wait this long behind copies.
 constexpr Duration kTargetStoreLatency = 8ms;
+// Also bounds the slices that accumulate while the device stalls.
+constexpr Duration kTargetStoreLatencyWithGuests = 2ms;
 
 Duration get_copy_time(uint64_t size_bytes, uint64_t bytes_per_second) {
   return Duration(1s) * size_bytes / bytes_per_second;
@@ -46,6 +46,8 @@ void CopyThrottle::change_purpose(const void* fill, proto::FillPurpose purpose) 
 
 void CopyThrottle::refund(uint64_t size_bytes) {
   next_start_time_ -= get_copy_time(size_bytes, get_bytes_per_second());
+  backoff_start_time_ -=
+      get_copy_time(size_bytes, controller_.get_backoff_bytes_per_second(has_waiting_repair()));
   schedule_waiters();
 }
 
@@ -60,9 +62,11 @@ std::optional<uint64_t> CopyThrottle::get_limit() const {
 }
 
 uint64_t CopyThrottle::get_bytes_per_second() {
-  uint64_t rate = controller_.get_bytes_per_second();
-  if (!queues_[proto::FILL_PURPOSE_REPAIR].waiters.empty())
-    rate = std::max(rate, controller_.get_min_bytes_per_second());
+  double permitted_rate = controller_.get_bytes_per_second();
+  if (congestion_ != nullptr)
+    permitted_rate = std::min(permitted_rate, congestion_->get_bytes_per_second(loop_.get_time()));
+  const uint64_t rate = std::max(static_cast<uint64_t>(permitted_rate),
+                                 controller_.get_guaranteed_bytes_per_second(has_waiting_repair()));
   const uint64_t limit = get_limit().value_or(0);
   return limit == 0 ? rate : std::min(rate, limit);
 }
@@ -81,7 +85,9 @@ CopyThrottle::Queue* CopyThrottle::choose_queue(Instant now) {
 
 void CopyThrottle::finish_store_request(Instant start_time) {
   REMORA_CHECK(store_request_count_ > 0);
-  if (loop_.get_time() - start_time > kTargetStoreLatency) {
+  const Instant now = loop_.get_time();
+  if (now - start_time >
+      (controller_.has_guests(now) ? kTargetStoreLatencyWithGuests : kTargetStoreLatency)) {
     store_request_limit_ -= 0.5;
   } else if (store_request_count_ >= store_request_limit_) {
     store_request_limit_ += 0.5;
@@ -96,21 +102,26 @@ void CopyThrottle::schedule_waiters() {
   if (store_request_count_ >= store_request_limit_ || get_waiter_count() == 0) return;
   const Instant now = loop_.get_time();
   const Duration min_delay = choose_queue(now) == nullptr ? kPausePollInterval : Duration::zero();
-  timer_.start(std::max(next_start_time_ - now, min_delay), [this] { start_waiters(); });
+  timer_.start(std::max(next_start_time_ - now, min_delay), [this] { start_waiter(); });
 }
 
-void CopyThrottle::start_waiters() {
+// Starts at most one slice, so that guests' requests run between any two.
+void CopyThrottle::start_waiter() {
   const Instant now = loop_.get_time();
+  const bool is_repair = has_waiting_repair();
   const uint64_t bytes_per_second = get_bytes_per_second();
-  next_start_time_ = std::max({next_start_time_, now - kMaxBurst, controller_.get_resume_time()});
-  for (int count = 0; count < kMaxStartsPerIteration && next_start_time_ <= now; ++count) {
-    Queue* queue = choose_queue(now);
-    if (queue == nullptr || store_request_count_ >= store_request_limit_) break;
+  next_start_time_ = std::max({next_start_time_, now - kMaxBurst, controller_.get_resume_time(),
+                               std::min(controller_.get_backoff_end_time(), backoff_start_time_)});
+  Queue* const queue = choose_queue(now);
+  if (next_start_time_ <= now && queue != nullptr && store_request_count_ < store_request_limit_) {
     queue->wait_start_time = now;
     Waiter waiter = std::move(queue->waiters.front());
     queue->waiters.pop_front();
+    backoff_start_time_ =
+        next_start_time_ +
+        get_copy_time(waiter.size_bytes, controller_.get_backoff_bytes_per_second(is_repair));
     next_start_time_ += get_copy_time(waiter.size_bytes, bytes_per_second);
-    controller_.record_copy(waiter.size_bytes);
+    controller_.record_copy(waiter.size_bytes, is_repair);
     waiter.start();
   }
   schedule_waiters();

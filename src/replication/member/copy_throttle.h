@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "proto/peer.pb.h"
+#include "replication/member/congestion_controller.h"
 #include "replication/member/copy_rate_controller.h"
 
 namespace remora {
@@ -14,7 +15,7 @@ class CopyThrottle {
   // A lower purpose still gets one slice in this time.
   static constexpr Duration kMaxStarvation = 100ms;
   // Bounds of the slices that the store may read or write at once.
-  static constexpr int kMinStoreRequestCount = 4;
+  static constexpr int kMinStoreRequestCount = 1;
   static constexpr int kMaxStoreRequestCount = 32;
 
   struct Priority {
@@ -26,9 +27,15 @@ class CopyThrottle {
 
   enum class Direction : uint8_t { kReceive, kSend };
 
+  // With `congestion`, the rate rises only through record_slice().
   CopyThrottle(EventLoop& loop, CopyRateController& controller,
-               Direction direction = Direction::kReceive)
-      : loop_(loop), controller_(controller), direction_(direction), timer_(loop) {}
+               Direction direction = Direction::kReceive,
+               CongestionController* congestion = nullptr)
+      : loop_(loop),
+        controller_(controller),
+        direction_(direction),
+        congestion_(congestion),
+        timer_(loop) {}
 
   // Runs `start` when `size_bytes` may be copied. Each fill has a bounded number of slices waiting.
   void acquire(uint64_t size_bytes, Priority priority, Callback<void()> start);
@@ -36,6 +43,9 @@ class CopyThrottle {
   void change_purpose(const void* fill, proto::FillPurpose purpose);
   // Returns bytes that were acquired and not copied.
   void refund(uint64_t size_bytes);
+  void record_slice(const std::string& source_host, const CongestionController::Slice& slice) {
+    if (congestion_ != nullptr) congestion_->record_slice(source_host, slice, loop_.get_time());
+  }
   size_t get_waiter_count() const;
   // Counts a request to the store until the result, which calls `done`, is called.
   template <class Function>
@@ -62,19 +72,21 @@ class CopyThrottle {
   };
 
   std::optional<uint64_t> get_limit() const;
-  // A waiting repair gets at least the minimum rate.
+  bool has_waiting_repair() const { return !queues_[proto::FILL_PURPOSE_REPAIR].waiters.empty(); }
   uint64_t get_bytes_per_second();
   // Returns null if nothing may start.
   Queue* choose_queue(Instant now);
   void finish_store_request(Instant start_time);
   void schedule_waiters();
-  void start_waiters();
+  void start_waiter();
 
   EventLoop& loop_;
   CopyRateController& controller_;
   const Direction direction_;
+  CongestionController* const congestion_;
   std::array<Queue, proto::FillPurpose_ARRAYSIZE> queues_;  // By purpose.
   Instant next_start_time_;
+  Instant backoff_start_time_;  // Of the next slice at the backoff rate.
   int store_request_count_ = 0;
   double store_request_limit_ = kMinStoreRequestCount;
   Timer timer_;

@@ -1,7 +1,6 @@
 #include "replication/member/copy_throttle.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <functional>
@@ -12,6 +11,9 @@
 
 namespace remora {
 namespace {
+
+// In MiB/s. Without guests, copies pause for a hundredth of the time.
+constexpr double kIdleRate = 990;
 
 class CopyThrottleTest : public testing::Test {
  protected:
@@ -30,13 +32,13 @@ class CopyThrottleTest : public testing::Test {
       history.push_back(copied_bytes);
       const uint64_t recent_bytes = copied_bytes - history[history.size() - 10];
       if (get_latency && is_network_limiting) {
-        controller.record_guest_request(process.get_time() - 100us);
+        controller.record_guest_append(process.get_time() - 100us);
         controller.record_guest_commit(process.get_time() -
                                        get_latency(100.0 * recent_bytes / kMiB));
       } else if (get_latency) {
         for (int index = 0; index < requests_per_step; ++index) {
-          controller.record_guest_request(process.get_time() -
-                                          get_latency(100.0 * recent_bytes / kMiB));
+          controller.record_guest_append(process.get_time() -
+                                         get_latency(100.0 * recent_bytes / kMiB));
         }
       }
       scheduler.run_for(1ms);
@@ -55,7 +57,7 @@ class CopyThrottleTest : public testing::Test {
   sim::Process process{scheduler, "host"};
   CopyRateController controller{process, {50 * kMiB, 1000 * kMiB}};
   CopyThrottle throttle{process, controller};
-  proto::FillPurpose copy_purpose = proto::FILL_PURPOSE_REPAIR;
+  proto::FillPurpose copy_purpose = proto::FILL_PURPOSE_LOCALITY;
   bool is_network_limiting = false;
   int requests_per_step = 1;
   uint64_t copied_bytes = 0;
@@ -63,7 +65,7 @@ class CopyThrottleTest : public testing::Test {
 };
 
 TEST_F(CopyThrottleTest, UsesTheMaximumRateWithoutGuests) {
-  EXPECT_NEAR(measure_steady_rate({}), 1000, 10);
+  EXPECT_NEAR(measure_steady_rate({}), kIdleRate, 10);
 }
 
 // P10
@@ -72,15 +74,17 @@ TEST_F(CopyThrottleTest, YieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate) 
   EXPECT_LT(measure_steady_rate([](double rate) { return rate > 20 ? 100ms : 1ms; }), 25);
 }
 
-// P10, an expected failure. A repair keeps the minimum rate, even if that overloads the device.
+// P10
 TEST_F(CopyThrottleTest, RepairYieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate) {
+  copy_purpose = proto::FILL_PURPOSE_REPAIR;
   const double repair_rate =
       measure_steady_rate([](double rate) { return rate > 20 ? 100ms : 1ms; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(repair_rate, 25), "repair_rate");
+  EXPECT_LT(repair_rate, 25);
 }
 
-TEST_F(CopyThrottleTest, RepairKeepsTheMinimumRateWhileGuestsHaveABacklog) {
-  EXPECT_GT(measure_steady_rate([](double) { return Duration(100ms); }), 44);
+TEST_F(CopyThrottleTest, RepairKeepsAQuarterOfTheMinimumRateWhileGuestsHaveABacklog) {
+  copy_purpose = proto::FILL_PURPOSE_REPAIR;
+  EXPECT_NEAR(measure_steady_rate([](double) { return Duration(100ms); }), 12.5, 3.5);
 }
 
 // P16
@@ -100,7 +104,7 @@ TEST_F(CopyThrottleTest, KeepsTheQueueOfAnIdleDeviceShort) {
   EXPECT_LT(first_write_delay_ms, 25);
 }
 
-// P16, an expected failure. Each throttle keeps kMinStoreRequestCount slices queued at any latency.
+// P16
 TEST_F(CopyThrottleTest, KeepsTheQueueOfASharedDeviceShort) {
   constexpr int kStoreCount = 8;
   constexpr Duration kSliceTime = 2ms;
@@ -120,7 +124,7 @@ TEST_F(CopyThrottleTest, KeepsTheQueueOfASharedDeviceShort) {
   }
   scheduler.run_for(2s);
   const int64_t queued_slice_count = (queue_end_time - process.get_time()) / kSliceTime;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_slice_count, kStoreCount), "queued_slice_count");
+  EXPECT_LE(queued_slice_count, kStoreCount);
 }
 
 TEST_F(CopyThrottleTest, ObeysALimitBelowTheMinimumRate) {
@@ -128,7 +132,7 @@ TEST_F(CopyThrottleTest, ObeysALimitBelowTheMinimumRate) {
   EXPECT_NEAR(measure_steady_rate({}), 20, 1);
   EXPECT_EQ(controller.get_bottleneck(), CopyRateController::Bottleneck::kLimit);
   controller.set_limit(std::nullopt);
-  EXPECT_NEAR(measure_rate(), 1000, 10);
+  EXPECT_NEAR(measure_rate(), kIdleRate, 10);
   EXPECT_EQ(controller.get_bottleneck(), CopyRateController::Bottleneck::kMaxRate);
 }
 
@@ -160,6 +164,12 @@ TEST_F(CopyThrottleTest, StabilizesNearTheRateAtWhichGuestsSlowDown) {
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
 }
 
+TEST_F(CopyThrottleTest, RepairToleratesMoreAndThenStabilizesToo) {
+  copy_purpose = proto::FILL_PURPOSE_REPAIR;
+  EXPECT_NEAR(measure_steady_rate([](double rate) { return 500us + static_cast<int>(rate) * 1us; }),
+              450, 70);
+}
+
 TEST_F(CopyThrottleTest, StabilizesNearTheRateAtWhichOnlyTheTailSlowsDown) {
   requests_per_step = 20;
   int request_count = 0;
@@ -185,7 +195,7 @@ TEST_F(CopyThrottleTest, SlowStoreBoundsItsQueueAndTheRateLimit) {
   }
   // The store completes 125 MiB/s.
   for (int step = 0; step < 3000; ++step) {
-    controller.record_guest_request(process.get_time() - 500us);
+    controller.record_guest_append(process.get_time() - 500us);
     scheduler.run_for(1ms);
     ASSERT_LE(requests.size(), CopyThrottle::kMaxStoreRequestCount);
     if (requests.empty()) continue;
@@ -193,7 +203,7 @@ TEST_F(CopyThrottleTest, SlowStoreBoundsItsQueueAndTheRateLimit) {
     requests.pop_front();
   }
   EXPECT_LT(throttle.get_waiter_count(), 2500);
-  EXPECT_LT(controller.get_bytes_per_second(), 300 * kMiB);
+  EXPECT_LT(controller.get_last_bytes_per_second(), 300 * kMiB);
 }
 
 TEST_F(CopyThrottleTest, SlowsDownForCommitsWhileTheDeviceIsUnaffected) {
@@ -203,10 +213,10 @@ TEST_F(CopyThrottleTest, SlowsDownForCommitsWhileTheDeviceIsUnaffected) {
 }
 
 TEST_F(CopyThrottleTest, KeepsTheMinimumRateAndRecoversWhenGuestsStop) {
-  const double rate = measure_steady_rate([](double rate) { return rate > 1 ? 5ms : 500us; });
+  const double rate = measure_steady_rate([](double rate) { return rate > 1 ? 900us : 500us; });
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(44), testing::Lt(60)));
   measure_rate();
-  EXPECT_NEAR(measure_rate(), 1000, 10);
+  EXPECT_NEAR(measure_rate(), kIdleRate, 10);
 }
 
 TEST_F(CopyThrottleTest, KeepsTheMinimumRateWhileGuestsAreOverloaded) {

@@ -94,7 +94,7 @@ void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
     if (is_last) {
       done =
           lifetime_.guard([this, slot, start_time = context_.host.loop.get_time()](IoError error) {
-            context_.copy_rate.record_guest_request(start_time);
+            context_.copy_rate.record_guest_append(start_time);
             const Instant now = context_.host.loop.get_time();
             context_.write_latency.record_request(start_time, now);
             finish_append(slot, error, now);
@@ -163,7 +163,7 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
               return report_damaged_version(BlockIndex(block), std::move(responder));
             if (error != IoError::kNone) return responder.fail(convert_to_status(error));
             if (result.stored_mask != 0) {
-              context_.copy_rate.record_guest_request(start_time);
+              context_.copy_rate.record_guest_read(start_time);
               context_.read_latency.record_request(start_time, context_.host.loop.get_time());
             }
             responder.reply(

@@ -25,7 +25,9 @@ struct MemberContext {
   CopyRateController copy_rate;
   StoreContinuity continuity{};
   SharingDetector sharing{};
-  CopyThrottle receive_throttle{host.loop, copy_rate};
+  CongestionController congestion{copy_rate.get_rates()};
+  CopyThrottle receive_throttle{host.loop, copy_rate, CopyThrottle::Direction::kReceive,
+                                &congestion};
   CopyThrottle send_throttle{host.loop, copy_rate, CopyThrottle::Direction::kSend};
   LatencyMeter write_latency{};
   LatencyMeter read_latency{};
