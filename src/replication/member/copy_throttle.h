@@ -46,6 +46,7 @@ class CopyThrottle {
   void record_slice(const std::string& source_host, const CongestionController::Slice& slice) {
     if (congestion_ != nullptr) congestion_->record_slice(source_host, slice, loop_.get_time());
   }
+  Instant get_time() const { return loop_.get_time(); }
   size_t get_waiter_count() const;
   // Counts a request to the store until the result, which calls `done`, is called.
   template <class Function>

@@ -16,6 +16,7 @@ struct FillSource::Slice {
   static constexpr size_t kMaxZeroRunCount = 64;
 
   rpc::Responder responder;
+  Instant arrival_time;
   SequenceSet known_versions;
   BlockSet damaged_blocks;
   bool omits_data = false;
@@ -130,6 +131,7 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
       damaged_blocks->empty() ? known_versions->find_first_missing(Sequence(1)) : Sequence(1);
   auto slice = std::make_unique<Slice>(
       Slice{.responder = std::move(responder),
+            .arrival_time = throttle_.get_time(),
             .known_versions = *std::move(known_versions),
             .damaged_blocks = *std::move(damaged_blocks),
             .omits_data = request.omit_data(),
@@ -222,6 +224,7 @@ void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
   if (slice.includes_history && replica_.get_snapshots() != SnapshotSet())
     *response.mutable_snapshots() = encode_snapshot_set(replica_.get_snapshots());
   response.set_next_version(slice.next_version.value());
+  response.set_source_duration_us((throttle_.get_time() - slice.arrival_time) / 1us);
   response.set_end_block(slice.end_block.value());
   response.set_chunk_count(replica_.get_info().chunk_count);
   *response.mutable_coverage() = encode_intervals(slice.noted_coverage);

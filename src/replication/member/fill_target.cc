@@ -187,7 +187,13 @@ void FillTarget::request_slice(PassIterator pass) {
   host_.share_channel(pass->source, rpc::TrafficClass::kCopy)
       ->call_with_data(
           rpc::kFill, request, kSliceTimeout,
-          lifetime_.guard([this, pass](absl::StatusOr<proto::FillResponse> response, Bytes data) {
+          lifetime_.guard([this, pass, request_time = host_.loop.get_time()](
+                              absl::StatusOr<proto::FillResponse> response, Bytes data) {
+            if (response.ok()) {
+              throttle_.record_slice(
+                  pass->source.host(),
+                  {request_time, response->source_duration_us() * 1us, data.size()});
+            }
             if (data.size() < kSliceBytes) throttle_.refund(kSliceBytes - data.size());
             const absl::Status status =
                 response.ok() ? store_slice(pass, *response, data) : response.status();
