@@ -31,14 +31,25 @@ repairs, which now tolerate 1 ms, so they now copy for locality.
 
 ## The network's delay
 
-A store slows down if slices' transit times exceed their minimum by 0.5 ms for three round trips. Utilization of a modelled link of
-3,000 MiB/s, and the p99 of its queue:
+A store slows down if its slices' transit times exceed their minimum by 0.5 ms. The first version waited for three such round trips.
+It passed its model, and **failed on real daemons**: on a shared machine with busy cores, an idle copy ran at 302 and 65 MiB/s, against 841 and
+813 at a fixed rate. A slice passes four threads of normal priority, and at a low rate a round trip is one slice, so three delayed ones in a row
+are common. Each decrease then made the next one likelier. The model had only rare stalls; it now has a case with busy cores.
 
-| Variant | One store | 160 stores |
-|---|---|---|
-| Start at the maximum; no time limit for three rounds | 85% at a round trip of 3 ms | 100%; 213 ms |
-| Slow start, pauses and a limit of 20 ms; decrease to 0.85 | 82%; 0.66 ms | 85%; 4.2 ms |
-| **The same with a decrease to 0.93, and twice the increase** | 91%; 0.77 ms | 92%; 5.6 ms |
+Cells are the utilization of a modelled link of 3,000 MiB/s, and the p99 of its queue. An increase is that of the rate's logarithm per second.
+
+| Congested after | Increase; decrease | One store | 160 stores | Busy cores |
+|---|---|---|---|---|
+| Three rounds, starting at the maximum rate | | 85% at a round trip of 3 ms | 100%; 213 ms | |
+| Three rounds or 20 ms, with slow start and pauses | 4; 0.85 | 82%; 0.66 ms | 85%; 4.2 ms | |
+| The same | 8; 0.93 | 91%; 0.77 ms | 92%; 5.6 ms | 3% |
+| Eight slices in a row and 15 ms | 8; 0.93 | 98%; 2.1 ms | 99%; 9.5 ms | 84% |
+| Eight slices and 10 ms | 3; 0.88 | 96%; 1.2 ms | 97%; 6.5 ms | 5% |
+| Eight slices and 15 ms | 3; 0.85 | 95%; 1.7 ms | 96%; 6.8 ms | 69% |
+| **The same, and the slices of one stall still raise the rate** | 3; 0.85 | 95%; 1.8 ms | 96%; 7.2 ms | 74% |
+
+So robustness costs a millisecond of queue, on links whose guests neither end sees. The kernel's RTT estimate would exclude the threads' waits.
+It was not built: it also includes delayed acknowledgements, and only the sender has it.
 
 ## CPU per GiB
 

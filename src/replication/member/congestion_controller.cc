@@ -10,18 +10,19 @@ namespace {
 
 constexpr Duration kToleratedDelay = 500us;
 constexpr Duration kToleratedDelayAtMinRate = 2ms;
-// A thread that waits for a core delays all slices of one round, but rarely those of several.
-constexpr int kCongestedRoundCount = 3;
-constexpr Duration kCongestedDuration = 20ms;  // Two rounds of this length suffice.
+// A slice passes four threads that may wait for a core, so on busy hosts most slices are delayed.
+// Only a standing queue delays this many in a row, for kMinCongestedDuration.
+constexpr int kCongestedSliceCount = 8;
+constexpr Duration kMinCongestedDuration = 15ms;
+constexpr Duration kMaxCongestedDuration = 50ms;  // Fewer slices suffice after this time.
 constexpr Duration kBasePeriod = 30s;
 
-constexpr double kLogIncreasePerSecond = 8;
+constexpr double kLogIncreasePerSecond = 3;
 constexpr double kSlowStartLogIncreasePerSecond = 100;
 constexpr Duration kMaxIncreaseInterval = 5ms;
 constexpr Duration kIdleDelay = 1s;
 // A decrease sets the rate this far below the delivered one, so that the queue empties.
-constexpr double kDecreaseFactor = 0.93;
-constexpr double kMinDecreaseFactor = 0.5;
+constexpr double kDecreaseFactor = 0.85;
 // Of the minimum rate. CopyRateController applies a higher bound.
 constexpr double kLowestRateFraction = 1.0 / 16;
 
@@ -64,27 +65,24 @@ void CongestionController::record_slice(const std::string& source_host, const Sl
   Path& path = paths_[source_host];
   if (path.measure_queueing_delay(transit_time, now) <=
       (bytes_per_second_ > min_bytes_per_second_ ? kToleratedDelay : kToleratedDelayAtMinRate)) {
-    path.delayed_round_count = 0;
+    path.delayed_run.reset();
     return increase_rate(interval);
   }
-  if (path.delayed_round_count == 0) path.first_delay_time = now;
-  if (path.delayed_round_count != 0 && slice.request_time < path.round_start_time) return;
-  path.delayed_round_count = std::min(path.delayed_round_count + 1, kCongestedRoundCount);
-  const Duration round_duration = now - std::exchange(path.round_start_time, now);
-  const uint64_t round_bytes =
-      received_bytes_ - std::exchange(path.round_start_bytes, received_bytes_);
-  const bool is_congested = path.delayed_round_count == kCongestedRoundCount ||
-                            now - path.first_delay_time >= kCongestedDuration;
-  if (!is_congested || slice.request_time < last_decrease_time_) return;
-  last_decrease_time_ = now;
+  if (!path.delayed_run) path.delayed_run = {.start_time = now, .start_bytes = received_bytes_};
+  DelayedRun& run = *path.delayed_run;
+  if (slice.request_time < last_decrease_time_) return;
+  // One stall delays all slices that were requested before its end.
+  if (slice.request_time < run.start_time) return is_slow_start_ ? void() : increase_rate(interval);
+  const Duration duration = now - run.start_time;
+  if (++run.slice_count < kCongestedSliceCount && duration < kMaxCongestedDuration) return;
+  if (duration < kMinCongestedDuration) return;
   const double delivered_rate =
-      static_cast<double>(round_bytes) / convert_to_seconds(round_duration);
+      static_cast<double>(received_bytes_ - run.start_bytes) / convert_to_seconds(duration);
+  bytes_per_second_ = std::max(kDecreaseFactor * std::min(delivered_rate, bytes_per_second_),
+                               kLowestRateFraction * min_bytes_per_second_);
   is_slow_start_ = false;
-  // A short round has few slices, so its rate is imprecise.
-  const double min_factor = round_duration >= kCongestedDuration ? 0 : kMinDecreaseFactor;
-  bytes_per_second_ =
-      std::max({kDecreaseFactor * std::min(delivered_rate, bytes_per_second_),
-                min_factor * bytes_per_second_, kLowestRateFraction * min_bytes_per_second_});
+  last_decrease_time_ = now;
+  run = {.start_time = now, .start_bytes = received_bytes_};
 }
 
 }  // namespace remora

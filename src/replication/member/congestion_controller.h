@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "replication/member/copy_rate_controller.h"
@@ -29,6 +30,13 @@ class CongestionController {
   double get_bytes_per_second(Instant now) const;
 
  private:
+  // Consecutive delayed slices since the last decrease.
+  struct DelayedRun {
+    Instant start_time;
+    uint64_t start_bytes = 0;  // The value of `received_bytes_` then.
+    int slice_count = 0;       // Of those that were requested after `start_time`.
+  };
+
   struct Path {
     Duration measure_queueing_delay(Duration transit_time, Instant now);
 
@@ -36,11 +44,7 @@ class CongestionController {
     Duration min_transit_time = Duration::max();
     Duration previous_min_transit_time = Duration::max();
     Instant period_end_time = Instant::min();
-    // A round ends when a slice arrives that was requested in it.
-    int delayed_round_count = 0;  // Consecutive ones in which every slice was delayed.
-    Instant first_delay_time;     // The start of the first of them.
-    Instant round_start_time;
-    uint64_t round_start_bytes = 0;  // The value of `received_bytes_` then.
+    std::optional<DelayedRun> delayed_run;
   };
 
   void increase_rate(Duration interval);

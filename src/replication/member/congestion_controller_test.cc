@@ -69,7 +69,7 @@ TEST_F(CongestionControllerTest, OneStoreFillsTheLinkWithAShortQueue) {
   start_receivers(1, 128);
   scheduler.run_for(2s);
   EXPECT_GT(get_utilization(2s), 0.89);
-  EXPECT_LT(get_p99_delay_ms(), 1);
+  EXPECT_LT(get_p99_delay_ms(), 2);
 }
 
 TEST_F(CongestionControllerTest, LongRoundTripIsNoCongestion) {
@@ -95,6 +95,21 @@ TEST_F(CongestionControllerTest, StallsOfAThreadAreNoCongestion) {
     scheduler.run_for(4ms);
   }
   EXPECT_GT(get_utilization(2s), 0.7);
+}
+
+// Some thread waits for a core two thirds of the time, for 2 ms on average.
+TEST_F(CongestionControllerTest, BusyCoresAreNoCongestion) {
+  start_receivers(1, 128);
+  std::mt19937_64 random(1);
+  for (int step = 0; step < 40'000; ++step) {
+    if (step == 20'000) delays.clear();
+    if (random() % 20 == 0) {
+      const Duration wait = 1us * std::lround(std::exponential_distribution(1 / 2000.0)(random));
+      stall_end_time = std::max(stall_end_time, process.get_time() + wait);
+    }
+    scheduler.run_for(100us);
+  }
+  EXPECT_GT(get_utilization(2s), 0.5);
 }
 
 }  // namespace
