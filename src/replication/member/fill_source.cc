@@ -229,7 +229,9 @@ void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
   response.set_chunk_count(replica_.get_info().chunk_count);
   *response.mutable_coverage() = encode_intervals(slice.noted_coverage);
   *response.mutable_release() = encode_release(replica_.get_release());
-  slice.responder.reply(response, needs_copy ? data.bytes() : blocks.data.first(data_bytes));
+  const std::span buffers = needs_copy ? std::span(&data, 1) : blocks.buffers;
+  slice.responder.reply({.body = view_text(response.SerializeAsString()),
+                         .data_buffers = buffers.first(data_bytes == 0 ? 0 : buffers.size())});
 }
 
 }  // namespace remora

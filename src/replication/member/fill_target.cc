@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kMaxPassCount = 32;
 constexpr int kMaxSliceRetryCount = 8;
+constexpr uint64_t kListedSpanFactor = 2;
 constexpr size_t kMaxCoverageSetCount = 8;
 constexpr Duration kHotChunksLifetime = 2s;
 constexpr uint64_t kSliceBytes = kMaxTransferBlocks * kBlockBytes;
@@ -137,6 +138,7 @@ void FillTarget::start_attempt(PassIterator pass) {
   pass->source =
       order_.sources((pass->first_source_index + pass->attempt_count++) % order_.sources_size());
   pass->next_block = get_first_block(pass->claim.chunks.get_begin());
+  pass->slice_span = 0;
   pass->next_version = Sequence();
   // A spare only replaces its damaged blocks. A trim may drop blocks, so it gains no coverage.
   pass->is_repair_only = role_ == proto::ROLE_SPARE;
@@ -175,7 +177,12 @@ void FillTarget::request_slice(PassIterator pass) {
   request.set_includes_history(true);
   request.set_first_version(pass->next_version.value());
   const ChunkSet& chunks = pass->claim.chunks;
-  request.set_end_block(get_first_block(chunks.get_end()).value());
+  BlockIndex end_block = get_first_block(chunks.get_end());
+  // The source lists the whole range, although the slice ends after kMaxTransferBlocks with data.
+  if (pass->slice_span != 0) {
+    end_block = std::min(end_block, pass->next_block + kListedSpanFactor * pass->slice_span);
+  }
+  request.set_end_block(end_block.value());
   ChunkSet skipped_chunks(chunks.get_begin(), chunks.get_end());
   skipped_chunks.remove(chunks);
   *request.mutable_skipped_blocks() = encode_intervals(get_blocks(skipped_chunks));
@@ -286,7 +293,10 @@ void FillTarget::record_unreadable_block(PassIterator pass, BlockIndex end_block
 void FillTarget::advance_pass(PassIterator pass, BlockIndex end_block) {
   if (pass->unreadable_block) return record_unreadable_block(pass, end_block);
   pass->next_version = pass->slice_next_version;
-  if (pass->next_version == Sequence()) pass->next_block = end_block;
+  if (pass->next_version == Sequence()) {
+    pass->slice_span = std::max(end_block - pass->next_block, kMaxTransferBlocks);
+    pass->next_block = end_block;
+  }
   pass->slice_retry_count = kMaxSliceRetryCount;
   if (pass->next_block < get_first_block(pass->claim.chunks.get_end())) return acquire_slice(pass);
   // Coverage without the damage mark would count as a copy of the block.

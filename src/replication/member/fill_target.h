@@ -43,6 +43,7 @@ class FillTarget {
     int round_count = 1;        // Over the sources. The second one accepts blocks without data.
     proto::Member source;
     BlockIndex next_block;
+    uint64_t slice_span = 0;      // The blocks from the start to the end of the previous slice.
     Sequence next_version;        // Of `next_block`, if slices have brought its lower ones.
     Sequence slice_next_version;  // Replaces it once the current slice is stored.
     SequenceSet source_coverage;  // What the source covered during every slice.

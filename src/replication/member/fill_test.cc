@@ -144,6 +144,20 @@ TEST_P(FillTest, BlockWithoutAnIntactCopyIsNotRequestedAtEveryHeartbeat) {
   EXPECT_TRUE(requests.empty());
 }
 
+TEST_P(FillTest, SlicesOfADenseChunkListFewBlocks) {
+  for (uint64_t block = 0; block < kBlocksPerChunk / 2; block += kMaxTransferBlocks)
+    write_to_sources(BlockIndex(block), kMaxTransferBlocks);
+  write_to_sources(BlockIndex(kBlocksPerChunk - 1));
+  run_fill();
+  uint64_t listed_block_count = 0;
+  for (const proto::FillRequest& request : requests) {
+    if (request.first_block() % kBlocksPerChunk != 0)
+      listed_block_count += request.end_block() - request.first_block();
+  }
+  EXPECT_GT(listed_block_count, 0);
+  EXPECT_LE(listed_block_count, 2 * kBlocksPerChunk);
+}
+
 INSTANTIATE_TEST_SUITE_P(ChunkCount, FillTest, testing::Values(256, 128'000, 1'280'000),
                          testing::PrintToStringParamName());
 
