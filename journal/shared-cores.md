@@ -71,5 +71,7 @@ closed-loop guests was tested only with simulated arrivals.
   Each store's thread used 0.7 cores, including cleaning. No I/O thread waited for more than 1% of the time.
 - 1,000 requests/s cost the host 0.16 cores, or 0.135 with one I/O thread; the target is 0.1. Half of that profile is
   context switches and wake-ups of other cores. The hedge timers of reads and writes also expire after their requests have completed.
-- Reserved cores are tested for thread placement, but were not timed.
-- The latency at depth 1 and the peak rates on idle shared cores, which no longer poll, were not timed either.
+- With 2.5 and 3.1 cores of hypervisor steal, `real` had 19 ms without pacing, and 730 ms with it.
+- No drain was timed on reserved cores.
+- Sleeping costs closed loops on idle shared cores. At depth 1 the write p50 rose from 111 to 242 µs; on a reserved core it is 117.
+  Depth 8 fell from 42,400 to 29,800 writes/s, and to 23,600 with pacing, whose backoff did not prevent that. Depth 128 fell from 84,600 to 81,200.
