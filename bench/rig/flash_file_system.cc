@@ -1,6 +1,7 @@
 #include "bench/rig/flash_file_system.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 
 #include <bit>
 #include <climits>
@@ -74,19 +75,16 @@ struct FlashFileSystem::Handlers {
     handle_link(request, get_file_system(request).create_inode(S_IFDIR | mode), parent, name);
   }
 
-  static void handle_create(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
-                            fuse_file_info* file) {
-    FlashFileSystem& self = get_file_system(request);
-    const fuse_ino_t number = self.create_inode(mode);
-    self.add_entry(parent, name, number);
-    const fuse_entry_param entry = self.acquire_reference(number);
-    file->direct_io = 1;
-    fuse_reply_create(request, &entry, file);
+  static void handle_mknod(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                           dev_t /*device*/) {
+    handle_link(request, get_file_system(request).create_inode(mode), parent, name);
   }
 
-  static void handle_open(fuse_req_t request, fuse_ino_t /*number*/, fuse_file_info* file) {
-    file->direct_io = 1;
-    fuse_reply_open(request, file);
+  // Without the second flag, which libfuse 3.14 cannot set, a write holds the file's lock
+  // exclusively. Overwrites on XFS, ext4 and block devices run in parallel.
+  static void handle_open(fuse_req_t request, fuse_ino_t /*number*/, fuse_file_info* /*file*/) {
+    const fuse_open_out reply{.open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES};
+    fuse_reply_buf(request, reinterpret_cast<const char*>(&reply), sizeof reply);
   }
 
   static bool has_children(const FlashFileSystem& self, fuse_ino_t parent, const char* name) {
@@ -195,6 +193,7 @@ struct FlashFileSystem::Handlers {
                                                     .forget = handle_forget,
                                                     .getattr = handle_getattr,
                                                     .setattr = handle_setattr,
+                                                    .mknod = handle_mknod,
                                                     .mkdir = handle_mkdir,
                                                     .unlink = handle_remove,
                                                     .rmdir = handle_remove,
@@ -207,7 +206,6 @@ struct FlashFileSystem::Handlers {
                                                     .readdir = handle_readdir,
                                                     .releasedir = handle_releasedir,
                                                     .statfs = handle_statfs,
-                                                    .create = handle_create,
                                                     .fallocate = handle_fallocate};
 };
 
