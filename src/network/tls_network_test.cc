@@ -1,6 +1,7 @@
 #include "network/tls_network.h"
 
 #include <gmock/gmock.h>
+#include <openssl/conf.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -15,6 +16,7 @@
 #include "os/temporary_directory.h"
 #include "reactor/test_support.h"
 #include "tls/test_authority.h"
+#include "tls/tls_context.h"
 
 namespace remora {
 namespace {
@@ -137,6 +139,18 @@ TEST_F(NetworkTest, KeepsWorkingAcrossKeyUpdates) {
     run_for(*reactor, 0s);  // Each flush sends one record.
   }
   EXPECT_TRUE(wait_for_input(server, text));
+}
+
+TEST_F(NetworkTest, IgnoresKernelTlsInSystemConfiguration) {
+  const std::string path = directory.get_path("openssl.cnf");
+  std::ofstream(path) << "openssl_conf = init\n[init]\nssl_conf = ssl\n[ssl]\n"
+                         "system_default = defaults\n[defaults]\nOptions = KTLS\n";
+  ASSERT_EQ(CONF_modules_load_file(path.c_str(), /*appname=*/nullptr, /*flags=*/0), 1);
+  const OpenSslPointer<SSL_CTX> default_context(SSL_CTX_new(TLS_method()));
+  const OpenSslPointer<SSL> connection = TlsContext::load(client_files)->create_connection();
+  CONF_modules_finish();
+  EXPECT_NE(SSL_CTX_get_options(default_context.get()) & SSL_OP_ENABLE_KTLS, 0);
+  EXPECT_EQ(SSL_get_options(connection.get()) & SSL_OP_ENABLE_KTLS, 0);
 }
 
 TEST_F(NetworkTest, SendsNothingToPeerWithWrongName) {

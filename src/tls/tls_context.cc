@@ -23,6 +23,9 @@ OpenSslPointer<SSL_CTX> create_openssl_context() {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // Every peer has the authority's certificate, and parsing it again would slow each handshake.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  // `Options = KTLS` in openssl.cnf would give the kernel the keys that our record layer uses, so
+  // each nonce would encrypt two records.
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_KTLS);
   enable_key_capture(context);
   return owner;
 }

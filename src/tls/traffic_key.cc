@@ -91,6 +91,7 @@ void enable_key_capture(SSL_CTX* context) {
 
 void capture_traffic_keys(SSL* ssl, TrafficKeys& keys) {
   REMORA_CHECK_EQ(SSL_get_num_tickets(ssl), size_t{0});
+  REMORA_CHECK((SSL_get_options(ssl) & SSL_OP_ENABLE_KTLS) == 0);
   REMORA_CHECK(SSL_set_ex_data(ssl, get_keys_index(), &keys) == 1);
 }
 
