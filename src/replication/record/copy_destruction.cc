@@ -44,16 +44,22 @@ bool has_complete_copy(EvidenceSpan evidence, Sequence through) {
          });
 }
 
-// Counts the hosts that may have a write which the `readable` members lack.
-ptrdiff_t count_unverified_hosts(const proto::VolumeRecord& record, EvidenceSpan readable) {
+// Counts the hosts that may have a write which the `readable` members of `evidence` lack.
+ptrdiff_t count_unverified_hosts(const proto::VolumeRecord& record, EvidenceSpan evidence,
+                                 EvidenceSpan readable) {
+  // A fill passes a damaged block's version on, so one bad block can mark several members.
+  const auto is_verified = [&](const ReplicaEvidence& copy) {
+    return is_readable(copy) ||
+           (!copy.is_deleted && has_complete_copy(readable, get_last_stored(copy)));
+  };
   const bool ignores_excluded = has_complete_copy(readable, Sequence(record.committed_sequence()));
   std::set<std::string_view> hosts;
   for (const proto::Member& member : record.members()) {
     const auto is_member = [&](const ReplicaEvidence& copy) {
-      return copy.member.replica_id() == member.replica_id();
+      return copy.member.replica_id() == member.replica_id() && is_verified(copy);
     };
     if (member.is_excluded() && ignores_excluded) continue;
-    if (std::ranges::none_of(readable, is_member)) hosts.insert(member.host());
+    if (std::ranges::none_of(evidence, is_member)) hosts.insert(member.host());
   }
   return std::ssize(hosts);
 }
@@ -153,7 +159,7 @@ absl::Status check_member_may_be_erased(const proto::VolumeRecord& record, Evide
   std::vector<ReplicaEvidence> readable;
   std::ranges::copy_if(evidence, std::back_inserter(readable), is_readable);
   const ptrdiff_t full_copy_count = count_hosts(readable, is_full);
-  const ptrdiff_t unverified_count = count_unverified_hosts(record, readable);
+  const ptrdiff_t unverified_count = count_unverified_hosts(record, evidence, readable);
   if (full_copy_count < required_full_copy_count || unverified_count >= kCopyCount) {
     return absl::FailedPreconditionError(
         fmt::format("it may hold the last copy of writes to volume {} ({} of {} required full "

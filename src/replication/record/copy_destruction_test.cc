@@ -62,6 +62,16 @@ TEST_F(CopyDestructionTest, RemovalAndDeletionNeedThreeHostsWithUndamagedComplet
   }
 }
 
+TEST_F(CopyDestructionTest, DamagedMemberAnswersOnlyIfACompleteCopyHasAllItsWrites) {
+  list_members({"host0", "host1", "host2", "host3"});
+  auto evidence = make_evidence({1, 2, 3});
+  evidence[0].report.is_damaged = evidence[1].report.is_damaged = true;
+  EXPECT_TRUE(check_member_may_be_erased(record, evidence, {}, 1).ok());
+  evidence[0].report.highest_sequence = kCommitPoint + 1;
+  evidence[1].report.tails = {{Epoch(1), {kCommitPoint + 1, kCommitPoint + 2}}};
+  EXPECT_FALSE(check_member_may_be_erased(record, evidence, {}, 1).ok());
+}
+
 TEST_F(CopyDestructionTest, TrimReachesTheThirdHighestFullMember) {
   list_members({"host0", "host1", "host2", "host3"});
   auto evidence = make_evidence({1, 2, 3, 4});
