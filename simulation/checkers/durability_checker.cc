@@ -45,7 +45,10 @@ DurabilityChecker::Holdings DurabilityChecker::capture_holdings(const Replica& r
 }
 
 void DurabilityChecker::handle_record_change(bool is_rebuilt) {
-  if (is_rebuilt) commit_point_ = observed_commit_point_;
+  if (is_rebuilt) {
+    commit_point_ = observed_commit_point_;
+    abandoned_hosts_.merge(std::exchange(abandonable_hosts_, {}));
+  }
   commit_point_ = std::max(commit_point_, Sequence(record_.last_end()));
   check_copy_count("a record change");
 }
@@ -220,14 +223,12 @@ SequenceSet DurabilityChecker::get_held_sequences(const Holdings& holdings, uint
   return held;
 }
 
-void DurabilityChecker::check_copy_count(std::string_view cause) {
-  if (record_.members().empty()) return;  // The volume was deleted.
+std::optional<std::pair<uint64_t, Sequence>> DurabilityChecker::find_missing_copy(
+    const std::map<ReplicaId, std::string>& hosts) {
   for (uint64_t chunk = 0; chunk < get_chunk_count(record_.size_bytes()); ++chunk) {
     std::map<std::string_view, SequenceSet> held_by_host;
-    for (const proto::Member& member : record_.members()) {
-      held_by_host[member.host()].add(
-          get_held_sequences(replicas_[ReplicaId(member.replica_id())].holdings, chunk));
-    }
+    for (const auto& [id, host] : hosts)
+      held_by_host[host].add(get_held_sequences(replicas_[id].holdings, chunk));
     std::array<SequenceSet, kCopyCount> copies;  // Element i has more than i copies.
     for (const auto& [host, held] : held_by_host) {
       for (size_t i = kCopyCount - 1; i > 0; --i)
@@ -235,10 +236,22 @@ void DurabilityChecker::check_copy_count(std::string_view cause) {
       copies[0].add(held);
     }
     const Sequence missing = copies.back().find_first_missing(Sequence(1));
-    if (missing > commit_point_) continue;
+    if (missing <= commit_point_) return std::pair(chunk, missing);
+  }
+  return std::nullopt;
+}
+
+void DurabilityChecker::check_copy_count(std::string_view cause) {
+  if (record_.members().empty()) return;  // The volume was deleted.
+  std::map<ReplicaId, std::string> hosts;
+  for (const proto::Member& member : record_.members())
+    hosts.emplace(member.replica_id(), member.host());
+  if (!find_missing_copy(hosts)) return abandoned_hosts_.clear();
+  hosts.insert(abandoned_hosts_.begin(), abandoned_hosts_.end());
+  if (const auto missing = find_missing_copy(hosts)) {
     environment_.report_violation(
         "fewer than three copies after {}: volume={} chunk={} sequence={}", cause, record_.name(),
-        chunk, missing);
+        missing->first, missing->second);
   }
 }
 

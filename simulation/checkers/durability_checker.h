@@ -35,6 +35,11 @@ class DurabilityChecker {
 
   // A record that a recovery has rebuilt may lack an end that nobody had learned.
   void handle_record_change(bool is_rebuilt);
+  // A fault has destroyed `member`, and a recovery that accepts the volume may remove it. It then
+  // keeps counting until the listed members have three copies.
+  void permit_abandoning(const proto::Member& member) {
+    abandonable_hosts_[ReplicaId(member.replica_id())] = member.host();
+  }
   // Called for each append. A sequence of an epoch always has the same record, and a new epoch
   // starts above every committed sequence.
   void observe_record(const RecordView& record);
@@ -75,6 +80,9 @@ class DurabilityChecker {
   SequenceSet get_held_sequences(const Holdings& holdings, uint64_t chunk) const;
   bool is_durable(const RecordHeader& header, ChunkIndex chunk);
   Sequence find_durable_record(const GuestRequest& request, uint64_t sector_index);
+  // Returns the first chunk and committed sequence of which `hosts` lack three copies.
+  std::optional<std::pair<uint64_t, Sequence>> find_missing_copy(
+      const std::map<ReplicaId, std::string>& hosts);
   void check_copy_count(std::string_view cause);
 
   Environment& environment_;
@@ -83,6 +91,8 @@ class DurabilityChecker {
   Sequence commit_point_;
   Sequence observed_commit_point_;  // Ignores the record.
   std::map<ReplicaId, ReplicaState> replicas_;
+  std::map<ReplicaId, std::string> abandonable_hosts_;
+  std::map<ReplicaId, std::string> abandoned_hosts_;
   std::map<std::string, Epoch> stored_epochs_;  // By host.
   std::map<Epoch, Sequence> first_sequences_;
   std::map<std::pair<Epoch, Sequence>, uint32_t> record_checksums_;

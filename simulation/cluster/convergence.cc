@@ -69,7 +69,15 @@ std::string describe_member_divergence(Cluster& cluster, const MonitoredVolume& 
   if (is_draining(cluster, member.host()) && member.host() != volume.record.attachment().host()) {
     return "member is on a draining host";
   }
-  return describe_replica_divergence(cluster, volume, member);
+  const std::string divergence = describe_replica_divergence(cluster, volume, member);
+  if (!divergence.empty() || !volume.has_guest() || member.role() != proto::ROLE_FULL)
+    return divergence;
+  // An owner learns late of its own resize if etcd's reply is lost.
+  const Replica* replica =
+      find_store(cluster, member)->find_replica(ReplicaId(member.replica_id()));
+  const bool lacks_chunks = replica != nullptr && replica->get_info().chunk_count <
+                                                      get_chunk_count(volume.record.size_bytes());
+  return lacks_chunks ? "member has not grown" : "";
 }
 
 std::string describe_volume_divergence(Cluster& cluster, const MonitoredVolume& volume) {

@@ -41,11 +41,14 @@ void MetadataLoss::check_generation(const KeyValue& change) {
   freeze_time_ = environment_.scheduler.get_time();
   declared_lost_hosts_ = {generation.running_recovery().lost_hosts().begin(),
                           generation.running_recovery().lost_hosts().end()};
-  // An unfinished recovery may have written the record.
+  permit_abandoning_lost_members();
+  frozen_revisions_.clear();
   for (const MonitoredVolume* volume : cluster_.monitor.list_revived_volumes()) {
+    const VolumeId id(volume->record.id());
+    frozen_revisions_[id] = environment_.etcd.read(metadata::get_volume_key(id)).revision;
+    // An unfinished recovery may have written the record.
     const Epoch epoch(cluster_.monitor.read_record(*volume).epoch());
-    if (metadata::get_generation(epoch) > generation.number())
-      revived_ids_.emplace(volume->record.id());
+    if (metadata::get_generation(epoch) > generation.number()) revived_ids_.insert(id);
   }
   is_partial_ = std::ranges::any_of(declared_lost_hosts_,
                                     [this](const std::string& host) {
@@ -86,6 +89,8 @@ void MetadataLoss::check_rebuilt_records(const proto::Generation& generation) {
 }
 
 bool MetadataLoss::has_surveyed_marker(VolumeId id) const {
+  // A rolled-back etcd reuses revisions, and an owner may have served since its change.
+  const Revision revision = frozen_revisions_.contains(id) ? frozen_revisions_.at(id) : 0;
   for (const auto& host : cluster_.hosts) {
     if (declared_lost_hosts_.contains(host->get_name())) continue;
     for (const auto& device : host->get_devices()) {
@@ -93,7 +98,7 @@ bool MetadataLoss::has_surveyed_marker(VolumeId id) const {
           device->has_failed_since(freeze_time_))
         continue;
       for (const DeletedReplica& marker : device->get_store()->get_deleted_replicas()) {
-        if (is_volume_marker_id(marker.id, id) && marker.revision != 0) return true;
+        if (is_volume_marker_id(marker.id, id) && marker.revision > revision) return true;
       }
     }
   }
@@ -271,6 +276,16 @@ size_t MetadataLoss::count_intact_hosts(const proto::VolumeRecord& record) const
     }
   }
   return hosts.size();
+}
+
+void MetadataLoss::permit_abandoning_lost_members() {
+  for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    if (!accepted_volumes_.contains(volume->record.name())) continue;
+    for (const proto::Member& member : volume->record.members()) {
+      const Host& host = cluster_.get_host(member.host());
+      if (host.is_lost() || host.is_storage_damaged()) volume->durability.permit_abandoning(member);
+    }
+  }
 }
 
 // The operator knows which attachments its commands have fenced, and that at most two stores

@@ -43,12 +43,14 @@ class MetadataLoss {
   void schedule_repetition();
   void check_generation(const KeyValue& change);
   void check_rebuilt_records(const proto::Generation& generation);
-  // True if a store that the last recovery must have surveyed has the volume's marker.
+  // True if a store that the last recovery must have surveyed has the volume's marker, and the
+  // marker is newer than the record that etcd had.
   bool has_surveyed_marker(VolumeId id) const;
   // True if the store is undamaged and etcd has its watermark, so that it needs no --force.
   bool is_store_verifiable(const Host& host, const std::string& path) const;
   // Counts the hosts with a counted member that the last recovery must have surveyed.
   size_t count_intact_hosts(const proto::VolumeRecord& record) const;
+  void permit_abandoning_lost_members();
   // Returns whether the next recovery accepts a further volume.
   bool accept_current_attachments(const proto::RecoveryReport& report);
   void finish_recovery(const absl::StatusOr<proto::RecoveryReport>& report);
@@ -62,6 +64,7 @@ class MetadataLoss {
   KeyValueService::Backup backup_;
   std::set<std::string> absent_hosts_;  // Recoveries declare them lost, and accept no volume.
   std::set<std::string> accepted_volumes_;
+  std::map<VolumeId, Revision> frozen_revisions_;  // Of the deleted volumes' records in etcd.
   std::set<std::string> declared_lost_hosts_;  // By the last recovery that has frozen the metadata.
   std::set<VolumeId> revived_ids_;             // Deleted, and then restored by a recovery.
   Duration freeze_time_{};

@@ -106,7 +106,9 @@ void Simulation::send_recovery_commands() {
       usable_domains.insert(host->get_domain());
   }
   for (const auto& host : cluster_.hosts) {
-    if (host->is_lost() || usable_domains.size() >= kCopyCount) continue;
+    // An undrain would cancel the removal.
+    if (host->is_lost() || wait_resolver_.is_removing(*host)) continue;
+    if (usable_domains.size() >= kCopyCount) continue;
     if (usable_domains.insert(host->get_domain()).second)
       operator_.set_draining(host->get_name(), false);
   }

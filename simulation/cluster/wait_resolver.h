@@ -16,6 +16,7 @@ class WaitResolver {
 
   // Call periodically once the faults have stopped.
   void resolve_waits();
+  bool is_removing(const Host& host) const { return removed_host_ == &host; }
 
  private:
   bool is_host_lost(const proto::Member& member) const;
