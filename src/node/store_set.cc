@@ -92,6 +92,10 @@ void StoreSet::handle_slot_change(const StoreSlot& slot) {
   // known. And an error of configuration leaves it as it is.
   if (on_started_ && has_slot_in_transition()) return;
   if (on_started_ && std::ranges::any_of(slots_, &StoreSlot::is_waiting_for_space)) return;
+  // After a recovery, an absent mount may hold a member's store, whose id only its label has.
+  const bool may_have_members =
+      !context_.key_values.get_status().ok() || context_.key_values.get_generation() != 0;
+  if (on_started_ && may_have_members && has_slot(kUnmounted)) return;
   if (on_started_ && !check_configuration().ok()) return on_started_(check_configuration());
   if (on_started_) record_unopened_stores();
   publish_stores([this] {

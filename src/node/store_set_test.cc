@@ -269,6 +269,17 @@ TEST_F(StoreSetTest, FirstWatermarkListsAStoreThatDoesNotOpen) {
   }
 }
 
+TEST_F(StoreSetTest, FirstWatermarkAfterARecoveryWaitsForAnAbsentMount) {
+  recover_metadata_without_host(1);
+  second.inspection_status = absl::NotFoundError("not mounted");
+  restart_host({&first, &second});
+  scheduler.run_for(1min);
+  EXPECT_EQ(etcd.read(metadata::get_watermark_key("host")).revision, 0);
+  second.inspection_status = absl::OkStatus();
+  EXPECT_THAT(list_defects(), ElementsAre());
+  EXPECT_FALSE(is_lost(second_id));
+}
+
 // A label of 0.4.0 has no store id, so a watermark would omit the store and declare it lost.
 TEST_F(StoreSetTest, FirstWatermarkWaitsForAnUnidentifiedStoreOnAFullFileSystem) {
   recover_metadata_without_host(1);
