@@ -95,7 +95,10 @@ void StoreSet::handle_slot_change(const StoreSlot& slot) {
   // After a recovery, an absent mount may hold a member's store, whose id only its label has.
   const bool may_have_members =
       !context_.key_values.get_status().ok() || context_.key_values.get_generation() != 0;
-  if (on_started_ && may_have_members && has_slot(kUnmounted)) return;
+  const auto is_unidentified = [](const StoreSlot& slot) {
+    return slot.get_state() == kUnmounted && slot.get_label().store_id == StoreId();
+  };
+  if (on_started_ && may_have_members && std::ranges::any_of(slots_, is_unidentified)) return;
   if (on_started_ && !check_configuration().ok()) return on_started_(check_configuration());
   if (on_started_) record_unopened_stores();
   publish_stores([this] {
