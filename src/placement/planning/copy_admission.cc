@@ -22,7 +22,7 @@ CopyLimits get_copy_limits(proto::CopyPurpose purpose) {
   if (purpose == proto::COPY_PURPOSE_BALANCE) {
     return {.per_target_host = 2, .per_source_host = 1, .per_domain = 32};
   }
-  if (purpose == proto::COPY_PURPOSE_DRAIN) {
+  if (purpose == proto::COPY_PURPOSE_ZONE || purpose == proto::COPY_PURPOSE_DRAIN) {
     return {.per_target_host = 3, .per_source_host = 4, .per_domain = 192};
   }
   return {.per_target_host = 4, .per_source_host = 4, .per_domain = 256};

@@ -10,11 +10,12 @@ namespace {
 
 // A spare normally holds no data, so its weight only breaks ties. Otherwise hosts with few spares
 // would receive more copies than the others, and fill first.
-const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded_domains) {
+const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded_domains,
+                               HostPredicate predicate) {
   const HostView* best_host = nullptr;
   std::pair<double, double> best_rank;
   for (const auto& [name, host] : hosts.get_hosts()) {
-    if (!host.is_eligible() || excluded_domains.contains(host.domain)) continue;
+    if (!host.is_eligible() || excluded_domains.contains(host.domain) || !predicate(host)) continue;
     const std::pair rank(host.compute_load_without_spares(), host.load);
     if (best_host != nullptr && rank >= best_rank) continue;
     best_host = &host;
@@ -26,27 +27,32 @@ const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded
 }  // namespace
 
 absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
-                                                           const HostView* first_host) {
+                                                           const HostView* first_host,
+                                                           bool spreads_over_zones) {
   if (first_host != nullptr && !first_host->is_eligible()) {
     return absl::FailedPreconditionError(fmt::format("host '{}' {}, so it accepts no new volume",
                                                      first_host->name,
                                                      first_host->describe_ineligibility()));
   }
   std::vector<Addition> members;
+  HostList member_hosts;
   DomainUsage domains;
   for (int index = 0; index < kCopyCount + kSpareCount; ++index) {
-    const HostView* host = first_host;
-    if (index >= kCopyCount) {
+    const auto find_host = [&](HostPredicate is_in_zone) {
+      if (index == 0 && first_host != nullptr) return first_host;
+      if (index < kCopyCount) return find_copy_host(hosts, domains.used, is_in_zone);
       const auto accepts_spare = [&](const HostView& candidate) {
-        return candidate.has_space() &&
-               std::ranges::count(members, &candidate, &Addition::host) == 0;
+        return is_in_zone(candidate) && candidate.has_space() &&
+               std::ranges::count(member_hosts, &candidate) == 0;
       };
-      host = hosts.find_least_loaded(domains.used, accepts_spare);
-      if (host == nullptr) host = hosts.find_least_loaded(domains.full, accepts_spare);
-    } else if (index != 0 || first_host == nullptr) {
-      host = find_copy_host(hosts, domains.used);
-    }
+      const HostView* host = hosts.find_least_loaded(domains.used, accepts_spare);
+      return host != nullptr ? host : hosts.find_least_loaded(domains.full, accepts_spare);
+    };
+    const ZoneGoal zone_goal(hosts, spreads_over_zones,
+                             index == 0 ? nullptr : member_hosts.front());
+    const HostView* host = zone_goal.find_cheapest_host(member_hosts, find_host);
     if (host == nullptr) break;
+    member_hosts.push_back(host);
     domains.add_member(*host);
     members.push_back({host, host->choose_store(0)->id,
                        index < kCopyCount ? proto::ROLE_FULL : proto::ROLE_SPARE});

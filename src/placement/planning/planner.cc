@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <tuple>
 
 #include "metadata/volume_records.h"
@@ -27,6 +28,18 @@ const StoreView* choose_new_member_store(const VolumeLayout& layout, const HostV
   return store != nullptr ? store : host.choose_store(copy_bytes, max_percent);
 }
 
+bool is_ready_for_move(const VolumeLayout& layout) {
+  const auto prevents_move = [](const MemberView& member) {
+    // A volume on full stores has surplus spares until a move has freed space.
+    const bool is_surplus = !member.is_kept && !member.is_spare();
+    return is_surplus || !member.is_reachable || member.is_incoming() ||
+           member.host->maintenance != proto::MAINTENANCE_STATE_NONE;
+  };
+  return !layout.get_record().has_successor() &&
+         layout.count_members(&MemberView::is_full) == kCopyCount &&
+         std::ranges::none_of(layout.get_members(), prevents_move);
+}
+
 class Planner {
  public:
   Planner(const VolumeLayout& layout, const HostTable& hosts, const CopyAdmission& admission)
@@ -35,6 +48,7 @@ class Planner {
         members_(layout.get_members()),
         hosts_(hosts),
         admission_(admission),
+        zone_goal_(layout.get_zone_goal()),
         is_repair_(layout.count_members(&MemberView::is_live_copy) < kCopyCount),
         max_percent_(std::ssize(layout.collect_domains(&MemberView::is_live_copy)) < kCopyCount
                          ? kRepairAdmissionPercent
@@ -44,6 +58,7 @@ class Planner {
     plan_.is_urgent = layout_.is_stalled() || is_repair_;
     if (layout_.is_stalled()) plan_stall_spares();
     if (!plan_.has_step()) plan_copy();
+    if (!plan_.has_step() && !plan_.copy) plan_zone_move();
     if (!plan_.has_step() && !plan_.copy && move) plan_move(*move);
     if (!plan_.has_step()) plan_spare();
     if (!plan_.has_step()) plan_maintenance_spare();
@@ -72,7 +87,7 @@ class Planner {
     for (int count = layout_.count_members(&MemberView::is_writable);
          count < kCopyCount && has_room(); ++count) {
       const HostView* host = partitioned_domains.empty() ? nullptr : find_connected_host();
-      if (host == nullptr) host = find_spare_host(domains);
+      if (host == nullptr) host = find_extra_spare_host(domains);
       if (host == nullptr) host = find_emergency_host();
       if (host == nullptr) {
         plan_.needs_host = true;
@@ -113,8 +128,18 @@ class Planner {
         });
   }
 
-  const HostView* find_spare_host(const DomainSet& excluded_domains) const {
-    const auto is_candidate = std::bind_front(&Planner::accepts_spare, this);
+  // For a spare that takes writes soon, beside the reachable members.
+  const HostView* find_extra_spare_host(const DomainSet& excluded_domains) const {
+    return zone_goal_.find_cheapest_host(
+        layout_.collect_hosts(&MemberView::is_reachable),
+        [&](HostPredicate is_in_zone) { return find_spare_host(excluded_domains, is_in_zone); });
+  }
+
+  const HostView* find_spare_host(const DomainSet& excluded_domains,
+                                  HostPredicate predicate) const {
+    const auto is_candidate = [&](const HostView& host) {
+      return predicate(host) && accepts_spare(host);
+    };
     const HostView* preferred = hosts_.find_least_loaded(excluded_domains, [&](const auto& host) {
       return !hosts_.has_excess_spares(host) && is_candidate(host);
     });
@@ -123,12 +148,14 @@ class Planner {
   }
 
   // Unlike a copy, a spare that fails again has cost nothing.
-  const HostView* find_or_retry_spare_host(const DomainSet& excluded_domains) const {
-    if (const HostView* host = find_spare_host(excluded_domains)) return host;
+  const HostView* find_or_retry_spare_host(const DomainSet& excluded_domains,
+                                           HostPredicate predicate) const {
+    if (const HostView* host = find_spare_host(excluded_domains, predicate)) return host;
     const std::set<std::string>& retryable_hosts = layout_.get_history().retryable_hosts;
     if (retryable_hosts.empty()) return nullptr;
     return hosts_.find_least_loaded(excluded_domains, [&](const HostView& host) {
-      return retryable_hosts.contains(host.name) && is_unused(host) && host.has_space();
+      return retryable_hosts.contains(host.name) && predicate(host) && is_unused(host) &&
+             host.has_space();
     });
   }
 
@@ -208,14 +235,32 @@ class Planner {
     return nullptr;
   }
 
-  // Prefers a host with another volume of the VM, so that the VM can move there without a copy.
-  // Next is the first listed spare in an unused domain, which has the newest writes. For a repair,
-  // a third copy in a used domain is better than none.
-  const HostView* find_far_target(HostPredicate predicate) const {
-    const auto is_target = [&](const HostView& host) {
-      return predicate(host) && can_receive_copy(host);
+  // Waits for a busy host of the best zone that has space. There it prefers a host with another
+  // volume of the VM, so that the VM can move there without a copy. Next is the first listed spare
+  // in an unused domain, which has the newest writes. For a repair, a third copy in a used domain
+  // is better than none.
+  const HostView* find_far_target(HostPredicate predicate,
+                                  const MemberView* replaced = nullptr) const {
+    const auto is_remaining = [&](const MemberView& member) {
+      return member.is_kept_copy() && &member != replaced;
     };
-    const DomainSet domains = layout_.collect_domains(&MemberView::is_kept_copy);
+    const DomainSet domains = layout_.collect_domains(is_remaining);
+    const HostList copy_hosts = layout_.collect_hosts(is_remaining);
+    const int max_cost = replaced != nullptr ? zone_goal_.get_cost(*replaced->host, copy_hosts) - 1
+                                             : zone_goal_.get_max_cost();
+    const HostView* any_target =
+        zone_goal_.find_cheapest_host(copy_hosts, max_cost, [&](HostPredicate is_in_zone) {
+          return hosts_.find_least_loaded(domains, [&](const HostView& host) {
+            return is_in_zone(host) && can_receive_copy(host);
+          });
+        });
+    const auto is_target = [&](const HostView& host) {
+      return (any_target == nullptr || zone_goal_.get_cost(host, copy_hosts) ==
+                                           zone_goal_.get_cost(*any_target, copy_hosts)) &&
+             predicate(host) && can_receive_copy(host);
+    };
+    if (any_target == nullptr)
+      return is_repair_ ? hosts_.find_least_loaded({}, is_target) : nullptr;
     for (const std::string& name : layout_.get_history().sibling_hosts) {
       const HostView& host = hosts_.get_host(name);
       if (host.is_eligible() && !domains.contains(host.domain) && is_target(host)) return &host;
@@ -225,10 +270,37 @@ class Planner {
       const HostView& host = *member.host;
       if (member.is_kept_spare() && !domains.contains(host.domain) && is_target(host)) return &host;
     }
-    if (const HostView* host = hosts_.find_least_loaded(domains, is_target)) return host;
-    const bool has_busy_target =
-        hosts_.find_least_loaded(domains, std::bind_front(&Planner::can_receive_copy, this));
-    return is_repair_ && !has_busy_target ? hosts_.find_least_loaded({}, is_target) : nullptr;
+    return hosts_.find_least_loaded(domains, is_target);
+  }
+
+  // Moves one far copy at a time to a better zone, after the local copy. The copies of a guest that
+  // is about to leave stay. So do those of a detached volume, unless they must spread.
+  void plan_zone_move() {
+    const bool has_settled_guest =
+        has_guest(record_) && !hosts_.get_host(record_.attachment().host()).is_draining;
+    if (zone_goal_.get_max_cost() == 0 || !(has_settled_guest || record_.spreads_over_zones()) ||
+        !has_room() || !is_ready_for_move(layout_))
+      return;
+    for (const MemberView& member : members_ | std::views::reverse) {
+      if (!member.is_kept_copy() || member.is_local ||
+          layout_.get_zone_cost(*member.host, member) == 0)
+        continue;
+      if (find_far_target([](const HostView&) { return true; }, &member) == nullptr) {
+        plan_.needs_domain = plan_.needs_space = true;
+        continue;
+      }
+      plan_.copy = Copy{proto::COPY_PURPOSE_ZONE,
+                        layout_.list_copy_sources(),
+                        nullptr,
+                        {.total_bytes = layout_.get_copy_bytes()}};
+      const auto is_admitted = [this](const HostView& host) {
+        return admission_.admits_target(proto::COPY_PURPOSE_ZONE, host);
+      };
+      const HostView* target =
+          admission_.admits_copy(*plan_.copy) ? find_far_target(is_admitted, &member) : nullptr;
+      return target != nullptr ? start_copy(*target, member.id)
+                               : set_wait_reason(kAdmissionWaitReason);
+    }
   }
 
   bool can_receive_copy(const HostView& host) const {
@@ -262,38 +334,59 @@ class Planner {
     return member.is_kept_spare() && !layout_.get_history().offline_spares.contains(member.id);
   }
 
-  // Adds a missing spare, or one in an unused domain that displaces a spare in a shared domain.
+  // Adds a missing spare, or one that displaces a spare in a worse zone or in a shared domain.
   void plan_spare() {
     if (!has_room()) return;
-    DomainUsage usage;
-    int spare_count = 0;
-    bool has_spare_in_shared_domain = false;
-    for (const MemberView& member : members_) {
-      if (is_standing_spare(member)) {
-        ++spare_count;
-        has_spare_in_shared_domain |= usage.used.contains(member.host->domain);
-      }
-      if (is_standing_spare(member) || member.is_kept_copy()) usage.add_member(*member.host);
+    if (layout_.count_members(std::bind_front(&Planner::is_standing_spare, this)) < kSpareCount)
+      return plan_spare_in_place_of(nullptr);
+    for (const MemberView& member : members_ | std::views::reverse) {
+      if (is_standing_spare(member) && !plan_.has_step()) plan_spare_in_place_of(&member);
     }
-    const bool lacks_spare = spare_count < kSpareCount;
-    if (!lacks_spare && !has_spare_in_shared_domain) return;
+  }
+
+  void plan_spare_in_place_of(const MemberView* displaced) {
+    const HostList other_hosts = layout_.collect_hosts([&](const MemberView& member) {
+      return &member != displaced && (is_standing_spare(member) || member.is_kept_copy());
+    });
+    DomainUsage usage;
+    for (const HostView* host : other_hosts) usage.add_member(*host);
+    const bool shares_domain = displaced != nullptr && usage.used.contains(displaced->host->domain);
+    const int current_cost = displaced != nullptr
+                                 ? zone_goal_.get_cost(*displaced->host, other_hosts)
+                                 : zone_goal_.get_max_cost() + 1;
+    if (current_cost == 0 && !shares_domain) return;
     DomainSet occupied_domains = layout_.collect_domains(&MemberView::is_live_copy);
     occupied_domains.insert(usage.used.begin(), usage.used.end());
-    const HostView* host = find_spare_host(occupied_domains);
-    // A surplus copy stops counting before its removal, so a spare must not wait for its domain.
-    if (host == nullptr) host = find_spare_host(usage.used);
-    if (host == nullptr && lacks_spare) host = find_or_retry_spare_host(usage.full);
+    const auto find_in_unused_domain = [&](HostPredicate is_in_zone) {
+      const HostView* host = find_spare_host(occupied_domains, is_in_zone);
+      // A surplus copy stops counting before its removal, so a spare must not wait for its domain.
+      return host != nullptr ? host : find_spare_host(usage.used, is_in_zone);
+    };
+    const auto find_in_any_domain = [&](HostPredicate is_in_zone) {
+      const HostView* host = find_in_unused_domain(is_in_zone);
+      return host != nullptr ? host : find_or_retry_spare_host(usage.full, is_in_zone);
+    };
+    const HostView* host =
+        zone_goal_.find_cheapest_host(other_hosts, current_cost - 1, find_in_any_domain);
+    if (host == nullptr && shares_domain)
+      host = zone_goal_.find_cheapest_host(other_hosts, current_cost, find_in_unused_domain);
     if (host != nullptr) return add_spare(*host);
-    // With few domains this holds for every volume, which must not run at each host's change.
-    plan_.needs_domain = !hosts_.has_other_domain(lacks_spare ? usage.full : usage.used);
-    plan_.needs_host |= !plan_.needs_domain;
+    // With few domains or zones this holds for every volume, which must not run at each host's
+    // change.
+    const bool has_avoidable_cost =
+        current_cost > (record_.spreads_over_zones() && displaced != nullptr ? 1 : 0);
+    const bool may_find_host = has_avoidable_cost
+                                   ? hosts_.has_other_domain(usage.full)
+                                   : shares_domain && hosts_.has_other_domain(usage.used);
+    (may_find_host ? plan_.needs_host : plan_.needs_domain) = true;
   }
 
   // The standing spares may be on hosts that are in maintenance too.
   void plan_maintenance_spare() {
     if (layout_.count_maintenance_deficit(/*counts_draining=*/false) == 0 || !has_room()) return;
-    const HostView* host = find_spare_host(layout_.collect_domains(&MemberView::is_reachable));
-    if (host == nullptr) host = find_or_retry_spare_host({});
+    const HostView* host =
+        find_extra_spare_host(layout_.collect_domains(&MemberView::is_reachable));
+    if (host == nullptr) host = find_or_retry_spare_host({}, [](const HostView&) { return true; });
     plan_.needs_host |= host == nullptr;
     if (host != nullptr) add_spare(*host);
   }
@@ -424,6 +517,7 @@ class Planner {
   const std::vector<MemberView>& members_;
   const HostTable& hosts_;
   const CopyAdmission& admission_;
+  const ZoneGoal& zone_goal_;
   const bool is_repair_;
   const uint64_t max_percent_;
   Plan plan_;
@@ -450,21 +544,14 @@ Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,
 
 bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move) {
   const auto permits_move = [&](const MemberView& member) {
-    // A volume on full stores has surplus spares until a move has freed space.
-    const bool is_surplus = !member.is_kept && !member.is_spare();
-    if (is_surplus || !member.is_reachable || member.is_incoming() ||
-        member.host->maintenance != proto::MAINTENANCE_STATE_NONE) {
-      return false;
-    }
-    if (member.id == move.replica) {
-      return member.is_full() &&
-             (!member.is_local || member.host->find_store(*member.entry)->is_nearly_full);
-    }
-    return member.is_spare() || member.host->domain != move.target->domain;
+    if (member.id != move.replica)
+      return member.is_spare() || member.host->domain != move.target->domain;
+    const StoreView& store = *member.host->find_store(*member.entry);
+    const bool keeps_zone_goal =
+        layout.get_zone_cost(*move.target, member) <= layout.get_zone_cost(*member.host, member);
+    return member.is_full() && ((!member.is_local && keeps_zone_goal) || store.is_nearly_full);
   };
-  return !layout.get_record().has_successor() &&
-         layout.count_members(&MemberView::is_full) == kCopyCount &&
-         std::ranges::all_of(layout.get_members(), permits_move) &&
+  return is_ready_for_move(layout) && std::ranges::all_of(layout.get_members(), permits_move) &&
          std::ranges::count(layout.get_members(), move.replica, &MemberView::id) == 1 &&
          choose_copy_store(layout, *move.target, kAdmissionPercent) != nullptr;
 }

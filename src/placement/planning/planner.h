@@ -1,8 +1,9 @@
 // Decides the next change to one volume's members. Pure functions: no I/O, time or randomness.
 //
 // The goal is three full members in distinct domains, one of them on the guest's host, and two
-// spares, in further domains if possible. Members are added first and removed last. With unchanged
-// hosts, applying the steps reaches a record for which there is no step.
+// spares, in further domains if possible, all in the zones of its ZoneGoal. Members are added first
+// and removed last. With unchanged hosts, applying the steps reaches a record for which there is no
+// step.
 #pragma once
 
 #include <optional>
@@ -20,7 +21,7 @@ struct Addition {
   const HostView* host = nullptr;
   StoreId store;
   proto::Role role = proto::ROLE_UNSPECIFIED;  // Incoming on the spare's store promotes the spare.
-  ReplicaId replaced_replica = {};             // Not zero in a move for balance.
+  ReplicaId replaced_replica = {};             // Not zero in a move for balance or between zones.
 };
 
 // The balancer's proposal to move a far copy, or a local one from a store that is nearly full.

@@ -11,12 +11,13 @@ namespace {
 // An owner whose copies finish only when the test says so.
 class ConvergenceModel {
  public:
-  explicit ConvergenceModel(uint64_t seed) : random_(seed) {
-    const uint64_t domain_count = random_.draw_integer(3, 6);
-    for (uint64_t index = random_.draw_integer(domain_count, 9); index-- > 0;) {
+  ConvergenceModel(uint64_t seed, uint64_t zone_count) : random_(seed) {
+    const uint64_t domain_count = random_.draw_integer(3, 6 * zone_count);
+    for (uint64_t index = random_.draw_integer(domain_count, 9 * zone_count); index-- > 0;) {
       names_.emplace_back(1, 'A' + index);
       hosts_.update_host(names_.back(), [&](HostView& host) {
         host.domain = std::to_string(index % domain_count);
+        if (zone_count > 1) host.zone = std::to_string(index % domain_count % zone_count);
         host.is_up = true;
         host.stores = {{.id = StoreId(1), .capacity_bytes = 100 * kGiB}};
         if (index % 2 == 0)
@@ -124,11 +125,46 @@ class ConvergenceModel {
     for (const std::string& name : names_) capacity.add_member(hosts_.get_host(name));
     EXPECT_EQ(member_domains.size(),
               std::min<size_t>(capacity.used.size() + capacity.full.size(), kWitnessHostCount));
+    if (hosts_.has_zones()) return expect_zone_goal();
     EXPECT_EQ(DomainSet(member_domains.begin(), member_domains.end()).size(),
               std::min<size_t>(capacity.used.size(), kWitnessHostCount));
   }
 
+  void draw_zone_policy() { record_.set_spreads_over_zones(random_.draw_boolean()); }
+
  private:
+  void expect_zone_goal() const {
+    struct Zone {
+      DomainUsage domains;
+      size_t copy_count = 0;
+      size_t member_count = 0;
+
+      size_t get_max_member_count() const { return domains.used.size() + domains.full.size(); }
+    };
+    std::map<std::string, Zone> zones;
+    for (const auto& [name, host] : hosts_.get_hosts()) zones[host.zone].domains.add_member(host);
+    for (const proto::Member& member : record_.members()) {
+      Zone& zone = zones.at(hosts_.get_host(member.host()).zone);
+      ++zone.member_count;
+      zone.copy_count += member.role() == proto::ROLE_FULL ? 1 : 0;
+    }
+    if (!record_.spreads_over_zones()) {
+      const Zone& home = zones.at(hosts_.get_host(record_.attachment().host()).zone);
+      EXPECT_EQ(home.copy_count, std::min<size_t>(home.domains.used.size(), kCopyCount));
+      EXPECT_EQ(home.member_count,
+                std::min<size_t>(home.get_max_member_count(), kWitnessHostCount));
+      return;
+    }
+    for (const auto& [name, zone] : zones) {
+      for (const auto& [other_name, other] : zones) {
+        EXPECT_TRUE(zone.copy_count <= other.copy_count + 1 ||
+                    other.copy_count == other.domains.used.size());
+        EXPECT_TRUE(zone.member_count <= other.member_count + 1 ||
+                    other.member_count == other.get_max_member_count());
+      }
+    }
+  }
+
   bool is_reachable(const proto::Member& member) const {
     return hosts_.get_host(member.host()).is_up && !hosts_.get_host(member.host()).has_lost(member);
   }
@@ -166,11 +202,15 @@ class ConvergenceModel {
   proto::VolumeRecord record_;
 };
 
-TEST(PlannerTest, ConvergesAfterRandomEvents) {
+// The parameter is the number of zones.
+using PlannerConvergenceTest = ::testing::TestWithParam<uint64_t>;
+
+TEST_P(PlannerConvergenceTest, ConvergesAfterRandomEvents) {
   for (uint64_t seed = 1; seed <= 3000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    ConvergenceModel model(seed);
+    ConvergenceModel model(seed, GetParam());
     for (uint64_t event_count = 0; event_count < seed % 30; ++event_count) {
+      if (GetParam() > 1 && event_count % 8 == 0) model.draw_zone_policy();
       model.apply_random_event();
       model.apply_step();
     }
@@ -180,6 +220,8 @@ TEST(PlannerTest, ConvergesAfterRandomEvents) {
     model.expect_goal();
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Zones, PlannerConvergenceTest, ::testing::Range<uint64_t>(1, 5));
 
 }  // namespace
 }  // namespace remora::placement

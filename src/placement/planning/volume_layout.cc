@@ -35,7 +35,11 @@ bool MemberView::lacks_space() const {
 
 VolumeLayout::VolumeLayout(const proto::VolumeRecord& record, const HostTable& hosts,
                            const proto::OwnedVolumeReport* report, MemberHistory history)
-    : record_(record), hosts_(hosts), report_(report), history_(std::move(history)) {
+    : record_(record),
+      hosts_(hosts),
+      report_(report),
+      history_(std::move(history)),
+      zone_goal_(ZoneGoal::make_for_volume(hosts, record)) {
   members_.reserve(record.members_size());
   for (const proto::Member& member : record.members()) members_.push_back(make_view(member));
   expire_offline_copies();
@@ -98,6 +102,9 @@ void VolumeLayout::select_kept_members() {
   const bool has_three_copies = count_members([](const MemberView& member) {
                                   return member.is_complete && !member.is_destination;
                                 }) >= kCopyCount;
+  const HostList copy_hosts = collect_hosts([](const MemberView& member) {
+    return member.is_live_copy() && (member.is_full() || !member.is_destination);
+  });
   std::ranges::sort(members_, {}, [&](const MemberView& member) {
     // If it were kept, no other copy could be removed.
     const bool is_overflowing = has_three_copies && member.is_online_full() &&
@@ -106,7 +113,9 @@ void VolumeLayout::select_kept_members() {
     const bool is_evicted = store != nullptr && (store->is_overfull() || store->is_nearly_full);
     return std::tuple(member.is_spare(), is_overflowing, !member.is_local || is_evicted,
                       member.is_destination, member.is_replaced, !member.is_full(),
-                      !member.is_complete, !member.is_reachable, member.host->load, member.id);
+                      !member.is_complete, !member.is_reachable,
+                      member.is_spare() ? 0 : zone_goal_.get_cost(*member.host, copy_hosts),
+                      member.host->load, member.id);
   });
   const auto keep_members = [this](int goal_count, int domain_limit, auto is_candidate) {
     for (MemberView& member : members_) {
@@ -126,12 +135,22 @@ void VolumeLayout::select_kept_members() {
   };
   keep_members(kCopyCount, 1, [](const MemberView& member) { return !member.is_spare(); });
   for (const bool is_reachable : {true, false}) {
-    for (const int domain_limit : {1, 2}) {
-      keep_members(kSpareCount, domain_limit, [&](const MemberView& member) {
-        return member.is_spare() && member.is_reachable == is_reachable;
-      });
+    for (int zone_cost = 0; zone_cost <= zone_goal_.get_max_cost(); ++zone_cost) {
+      const auto is_candidate = [&](const MemberView& member) {
+        return member.is_spare() && member.is_reachable == is_reachable &&
+               (zone_cost == zone_goal_.get_max_cost() ||
+                zone_goal_.get_cost(*member.host, collect_hosts(&MemberView::is_kept)) <=
+                    zone_cost);
+      };
+      for (const int domain_limit : {1, 2}) keep_members(kSpareCount, domain_limit, is_candidate);
     }
   }
+}
+
+int VolumeLayout::get_zone_cost(const HostView& host, const MemberView& replaced) const {
+  return zone_goal_.get_cost(host, collect_hosts([&](const MemberView& member) {
+                               return member.is_kept_copy() && &member != &replaced;
+                             }));
 }
 
 const MemberView* VolumeLayout::find_member_on(const HostView& host) const {
@@ -242,8 +261,13 @@ proto::CopyPurpose VolumeLayout::get_repair_purpose() const {
 proto::CopyPurpose VolumeLayout::get_copy_purpose(const MemberView& incoming) const {
   if (count_members(&MemberView::is_live_full) < kCopyCount) return get_repair_purpose();
   if (incoming.is_local || incoming.is_destination) return proto::COPY_PURPOSE_LOCALITY;
-  return incoming.entry->replaced_replica_id() != 0 ? proto::COPY_PURPOSE_BALANCE
-                                                    : proto::COPY_PURPOSE_DRAIN;
+  const ReplicaId replaced_id(incoming.entry->replaced_replica_id());
+  if (replaced_id == ReplicaId()) return proto::COPY_PURPOSE_DRAIN;
+  const auto replaced = std::ranges::find(members_, replaced_id, &MemberView::id);
+  const bool improves_zone =
+      replaced != members_.end() &&
+      get_zone_cost(*incoming.host, incoming) < get_zone_cost(*replaced->host, incoming);
+  return improves_zone ? proto::COPY_PURPOSE_ZONE : proto::COPY_PURPOSE_BALANCE;
 }
 
 std::vector<Copy> VolumeLayout::list_copies() const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "placement/planning/copy_admission.h"
+#include "placement/planning/zone_goal.h"
 #include "replication/record/ownership_state.h"
 #include "replication/record/witnesses.h"
 
@@ -57,7 +58,7 @@ struct MemberView {
   bool is_complete = false;     // It is full and current, and its host has no maintenance grant.
   bool is_local = false;        // It is on the guest's host.
   bool is_destination = false;  // It is on the host of a prepared migration.
-  bool is_replaced = false;     // Another member was added for balance, to take over from it.
+  bool is_replaced = false;     // Another member was added to take over from it.
   bool is_kept = false;         // It is part of the goal.
 
   bool is_spare() const { return entry->role() == proto::ROLE_SPARE; }
@@ -122,6 +123,19 @@ class VolumeLayout {
     return domains;
   }
 
+  template <class Predicate>
+  HostList collect_hosts(Predicate predicate) const {
+    HostList hosts;
+    for (const MemberView& member : members_) {
+      if (std::invoke(predicate, member)) hosts.push_back(member.host);
+    }
+    return hosts;
+  }
+
+  const ZoneGoal& get_zone_goal() const { return zone_goal_; }
+  // Returns the zone cost of a copy on `host` in place of the kept copy `replaced`.
+  int get_zone_cost(const HostView& host, const MemberView& replaced) const;
+
   // Fewer than three hosts accept writes.
   bool is_stalled() const;
   // A takeover cannot finish without members that do not answer. Further members would not help.
@@ -154,6 +168,7 @@ class VolumeLayout {
   const HostTable& hosts_;
   const proto::OwnedVolumeReport* report_;
   MemberHistory history_;
+  ZoneGoal zone_goal_;
   std::vector<MemberView> members_;
 };
 

@@ -16,7 +16,9 @@ void HostTable::update_host(const std::string& name, absl::FunctionRef<void(Host
   HostView& host = *entry;
   remove_from_indexes(host);
   host.name = name;
+  zoned_host_count_ -= host.zone.empty() ? 0 : 1;
   update(host);
+  zoned_host_count_ += host.zone.empty() ? 0 : 1;
   host.load = host.compute_load();
   add_to_indexes(host);
 }

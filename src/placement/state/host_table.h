@@ -41,6 +41,7 @@ class HostTable {
   // Counts the domains that have a host in service.
   size_t count_domains() const { return host_count_by_domain_.size(); }
   bool has_other_domain(const DomainSet& excluded_domains) const;
+  bool has_zones() const { return zoned_host_count_ != 0; }
 
   // The operator's limits, which apply to all hosts.
   const proto::CopyLimits& get_copy_limits() const { return copy_limits_; }
@@ -53,6 +54,7 @@ class HostTable {
   std::map<std::string, HostView> hosts_;
   absl::flat_hash_map<std::string, HostView*> hosts_by_name_;  // Faster; never iterated.
   int spare_count_ = 0;
+  int zoned_host_count_ = 0;
   // These two cover the hosts in service.
   std::map<std::pair<double, std::string_view>, const HostView*> hosts_by_load_;
   std::map<std::string, int> host_count_by_domain_;

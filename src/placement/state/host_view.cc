@@ -70,6 +70,7 @@ void HostView::apply_record(const proto::HostRecord& record) {
   is_awaiting_poll = (is_up || is_awaiting_poll) && boot_count == record.boot_count();
   is_up = false;
   domain = metadata::normalize_domain(record.domain().empty() ? name : record.domain());
+  zone = record.zone();
   boot_count = record.boot_count();
   const std::vector<StoreView> previous = std::exchange(stores, {});
   for (const uint64_t id : record.store_ids()) {

@@ -76,6 +76,7 @@ struct Reservation {
 struct HostView {
   std::string name;
   std::string domain;  // Empty if the host has never had a record.
+  std::string zone;
   uint64_t boot_count = 0;
   bool is_up = false;      // It answered the last poll.
   bool is_absent = false;  // It has been down for its replacement delay.

@@ -1,0 +1,49 @@
+#include "placement/planning/zone_goal.h"
+
+#include <algorithm>
+#include <map>
+
+#include "metadata/volume_records.h"
+#include "replication/record/ownership_state.h"
+
+namespace remora::placement {
+namespace {
+
+const HostView* find_host_of_main_zone(const HostTable& hosts, const proto::VolumeRecord& record) {
+  std::map<std::string_view, int> copy_counts;
+  const HostView* best_host = nullptr;
+  for (const proto::Member& member : record.members()) {
+    if (member.role() != proto::ROLE_FULL) continue;
+    const HostView& host = hosts.get_host(member.host());
+    const int copy_count = ++copy_counts[host.zone];
+    if (best_host == nullptr || copy_count > copy_counts[best_host->zone]) best_host = &host;
+  }
+  return best_host;
+}
+
+}  // namespace
+
+ZoneGoal::ZoneGoal(const HostTable& hosts, bool spreads_over_zones, const HostView* home_host)
+    : is_spread_(hosts.has_zones() && spreads_over_zones),
+      home_host_(hosts.has_zones() ? home_host : nullptr) {}
+
+ZoneGoal ZoneGoal::make_for_volume(const HostTable& hosts, const proto::VolumeRecord& record) {
+  if (!hosts.has_zones()) return {hosts, false, nullptr};
+  return {hosts, record.spreads_over_zones(),
+          has_guest(record) ? &hosts.get_host(record.attachment().host())
+                            : find_host_of_main_zone(hosts, record)};
+}
+
+int ZoneGoal::get_cost(const HostView& host, const HostList& other_members) const {
+  if (!is_spread_) return home_host_ != nullptr && home_host_->zone != host.zone ? 1 : 0;
+  return static_cast<int>(std::ranges::count_if(other_members, [&](const HostView* other) {
+    return other != &host && other->zone == host.zone;
+  }));
+}
+
+int ZoneGoal::get_max_cost() const {
+  if (is_spread_) return metadata::kMaxMembers;
+  return home_host_ != nullptr ? 1 : 0;
+}
+
+}  // namespace remora::placement
