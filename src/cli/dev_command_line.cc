@@ -12,6 +12,8 @@ void add_dev_options(CLI::App& command, DevOptions& options) {
                     "Number of devices in each host (default 1)");
   add_parsed_option(command, "--io-threads", "N", options.io_thread_count, parse_count,
                     "Number of I/O threads in each host (default: its share of the cores)");
+  add_parsed_option(command, "--zones", "N", options.zone_count, parse_count,
+                    "Divide the hosts evenly into zone0 and so on");
   add_parsed_option(command, "--reserved-cores", "LIST", options.reserved_cores, parse_cores,
                     "Cores such as 0-14, divided evenly between the hosts' I/O threads");
   add_parsed_option(command, "--capacity", "SIZE", options.capacity_bytes, parse_size,

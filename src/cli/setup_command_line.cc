@@ -204,6 +204,12 @@ void add_host_options(CLI::App& command, JoinArguments& arguments) {
       ->check(make_validator(metadata::validate_domain))
       ->required();
   command
+      .add_option("--zone", arguments.host.zone,
+                  "A group of hosts that are near each other. By default a volume has all its "
+                  "copies in its VM's zone, and is lost with that zone")
+      ->type_name("NAME")
+      ->check(make_validator(metadata::validate_domain));
+  command
       .add_option("--data-directory", arguments.host.data_directories,
                   "Holds one device's store; repeat it for each device")
       ->type_name("DIR")

@@ -22,6 +22,21 @@ void add_limit_options(CLI::App& command, VolumeArguments& volume) {
                     "Bytes read and written per second; 0 is unlimited");
 }
 
+CLI::Option* add_zones_option(CLI::App& command, VolumeArguments& volume) {
+  return command
+      .add_option_function<std::string>(
+          "--zones",
+          [&volume](const std::string& policy) {
+            volume.spreads_over_zones = policy == format_zone_policy(true);
+          },
+          "follow, the default: all copies follow the VM into its zone. Writes are fast, a move "
+          "between zones copies the volume three times, and the volume is lost with its zone. "
+          "spread: the copies stay in different zones. With three zones the volume survives the "
+          "loss of one, and every write waits for the others")
+      ->transform(
+          CLI::IsMember({format_zone_policy(false), format_zone_policy(true)}, CLI::ignore_case));
+}
+
 void add_list_command(CLI::App& group, CommonArguments& common, VolumeFilter& filter) {
   CLI::App& list = add_command(group, common, "list", "List the volumes that match every filter",
                                [&] { return run_client_command(list_volumes, common, filter); });
@@ -132,6 +147,7 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
       ->required();
   add_host_option(create, "--host", "Place one copy on this host");
   add_limit_options(create, volume);
+  add_zones_option(create, volume);
   add_list_command(group, common, arguments.filter);
 
   auto& resize = add_volume_command("resize", resize_volume, "Grow a volume, also while in use");
@@ -139,6 +155,9 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
       ->required();
   add_limit_options(add_volume_command("limit", limit_volume, "Change the IOPS or bandwidth limit"),
                     volume);
+  add_zones_option(add_volume_command("place", place_volume, "Choose the zones of the copies"),
+                   volume)
+      ->required();
   add_image_commands(group, common, arguments.image);
   add_export_command(group, common, arguments.exports);
   CLI::App& merge = add_command(group, common, "merge-export",

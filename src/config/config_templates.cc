@@ -55,6 +55,7 @@ ConfigWriter make_node_config(const ClusterDirectory& directory, const fs::path&
   ConfigWriter writer(path, directory.get_directory());
   writer.add_string("name", host.name);
   writer.add_string("domain", metadata::normalize_domain(host.domain));
+  if (!host.zone.empty()) writer.add_string("zone", metadata::normalize_domain(host.zone));
   writer.add_string("listen_address", host.listen_address);
   if (host.data_directories.size() == 1) {
     writer.add_path("data_directory", host.data_directories.front());

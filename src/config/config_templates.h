@@ -14,6 +14,7 @@ namespace remora {
 struct HostSettings {
   std::string name;
   std::string domain;
+  std::string zone;  // Optional.
   std::string listen_address;
   std::vector<std::filesystem::path> data_directories;
   uint64_t capacity_bytes = 0;  // Of each.

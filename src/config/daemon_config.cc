@@ -118,6 +118,8 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   file.read_string("name", kRequired, config.node.host_name, metadata::validate_host_name);
   file.read_string("domain", kRequired, config.node.domain, check_configured_domain);
   config.node.domain = metadata::normalize_domain(config.node.domain);
+  file.read_string("zone", kOptional, config.node.zone, metadata::validate_domain);
+  config.node.zone = metadata::normalize_domain(config.node.zone);
   file.read_string("listen_address", kRequired, config.node.listen_address,
                    validate_listen_address);
   file.read_string("replaced_address", kOptional, config.node.replaced_address,

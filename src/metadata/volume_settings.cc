@@ -47,6 +47,7 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
   REMORA_RETURN_IF_ERROR(validate_io_limits(limits));
 
   record.set_size_bytes(size_bytes);
+  if (update.has_spreads_over_zones()) record.set_spreads_over_zones(update.spreads_over_zones());
   if (sets_limits(update)) *record.mutable_limits() = limits;
   if (starts_restore) record.set_is_importing(true);
   if (update.finishes_import()) record.set_is_importing(false);

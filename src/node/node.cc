@@ -172,6 +172,7 @@ proto::HostRecord Node::make_host_record() const {
   record.set_name(options_.host_name);
   record.set_address(listener_->get_address());
   record.set_domain(options_.domain);
+  record.set_zone(options_.zone);
   record.set_boot_count(services_ ? services_->host.boot_count : 0);
   for (const auto& [id, store] : stores_.get_stores()) record.add_store_ids(id.value());
   return record;

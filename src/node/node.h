@@ -18,6 +18,7 @@ namespace remora {
 struct NodeOptions {
   std::string host_name;
   std::string domain;
+  std::string zone;
   std::string listen_address;
   std::string replaced_address;  // See DuplicateHostCheck.
   // Bounds of the rate at which each store sends background copies, and receives them.

@@ -70,6 +70,7 @@ class PlacementService::Instance {
     add_command(rpc::kDeleteVolume, &VolumeCommands::delete_volume);
     add_command(rpc::kResizeVolume, &VolumeCommands::update_volume);
     add_command(rpc::kLimitVolume, &VolumeCommands::update_volume);
+    add_command(rpc::kPlaceVolume, &VolumeCommands::update_volume);
     add_command(rpc::kStartRestore, &VolumeCommands::update_volume);
     add_command(rpc::kFinishImport, &VolumeCommands::update_volume);
     add_command(rpc::kListVolumes, &VolumeCommands::list_volumes);

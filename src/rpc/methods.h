@@ -195,6 +195,7 @@ inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kRemoveHo
 inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> kListVolumes{{152, "volume list", kReaders}};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{add_deadline({153, "volume resize", kAdministrators})};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{add_deadline({154, "volume limit", kAdministrators})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kPlaceVolume{add_deadline({159, "volume place", kAdministrators})};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{add_deadline({155, "volume import", kHypervisors})};
 inline constexpr Method<proto::CopyLimits, proto::CopyLimits> kLimitCopies{add_deadline({240, "copies limit", kAdministrators})};
 inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeSources> kFindSalvageSources{add_deadline({217, "volume salvage", kAdministrators})};

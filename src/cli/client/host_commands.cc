@@ -53,6 +53,7 @@ Json make_stores_json(const proto::HostStatus& host) {
 Json make_host_json(const proto::HostStatus& host) {
   return {{"name", host.name()},
           {"domain", host.domain()},
+          {"zone", make_string_or_null(host.zone())},
           {"is_up", host.is_up()},
           {"is_draining", host.is_draining()},
           {"store_failure", make_string_or_null(host.store_failure())},
@@ -169,6 +170,9 @@ CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments
   REMORA_ASSIGN_OR_RETURN(const auto response, list_current_hosts(client, arguments.name));
   Json hosts = Json::array();
   Table rows{{"HOST", "DOMAIN", "STATE", "USED", "CAPACITY", "REPLICAS", "ATTACHED"}};
+  const bool has_zones =
+      std::ranges::any_of(response.hosts(), [](const auto& host) { return !host.zone().empty(); });
+  if (has_zones) rows.back().emplace_back("ZONE");
   std::string notes;
   for (const proto::HostStatus& host : response.hosts()) {
     hosts.push_back(make_host_json(host));
@@ -177,6 +181,7 @@ CommandResult list_hosts(PlacementClient& client, const HostArguments& arguments
          format_host_state(host, host.drain().is_complete(), !host.store_failure().empty()),
          format_size(host.live_bytes()), format_size(host.capacity_bytes()),
          std::to_string(host.replica_count()), std::to_string(host.attached_volumes_size())});
+    if (has_zones) rows.back().push_back(host.zone().empty() ? "-" : host.zone());
     notes += format_stores(host, /*includes_healthy=*/!arguments.name.empty());
     if (host.has_drain() && !host.drain().is_complete()) notes += format_drain(host.drain()) + "\n";
   }

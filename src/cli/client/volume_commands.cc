@@ -77,6 +77,7 @@ Json make_volume_json(const proto::VolumeStatus& volume) {
           {"wait_reason", make_string_or_null(volume.wait_reason())},
           {"read_counts", make_read_counts_json(volume)},
           {"limits", make_limits_json(volume.limits())},
+          {"zones", format_zone_policy(volume.spreads_over_zones())},
           {"serial", volume.serial()},
           {"vm", volume.has_vm() ? Json{{"name", volume.vm().name()}, {"uuid", volume.vm().uuid()}}
                                  : Json()},
@@ -108,6 +109,7 @@ std::string format_volume(const proto::VolumeStatus& volume) {
   if (const std::string limits = format_limits(volume.limits()); !limits.empty()) {
     fields.push_back({"Limits:", limits});
   }
+  if (volume.spreads_over_zones()) fields.push_back({"Zones:", format_zone_policy(true)});
   if (!volume.serial().empty()) fields.push_back({"Serial:", volume.serial()});
   if (volume.has_vm()) fields.push_back({"VM:", volume.vm().name()});
   if (volume.is_importing()) fields.push_back({"Import:", "not finished"});
@@ -169,6 +171,7 @@ const char* get_member_role_name(proto::Role role) {
 
 CommandResult create_volume(PlacementClient& client, const VolumeArguments& arguments) {
   auto request = make_request<proto::CreateVolumeRequest>(arguments);
+  request.set_spreads_over_zones(arguments.spreads_over_zones);
   if (arguments.iops) request.mutable_limits()->set_iops(*arguments.iops);
   if (arguments.bytes_per_second) {
     request.mutable_limits()->set_bytes_per_second(*arguments.bytes_per_second);

@@ -17,6 +17,7 @@ struct VolumeArguments {
   bool is_forced = false;
   std::optional<uint64_t> iops;
   std::optional<uint64_t> bytes_per_second;
+  bool spreads_over_zones = false;
 };
 
 const char* get_member_role_name(proto::Role role);

@@ -33,6 +33,7 @@ Json make_summary_json(const proto::VolumeSummary& volume) {
   json["online_copies"] = volume.online_copies();
   json["is_local"] = volume.is_local();
   json["condition"] = volume.has_condition() ? make_condition_json(volume.condition()) : Json();
+  json["zones"] = format_zone_policy(volume.spreads_over_zones());
   json["limits"] = make_limits_json(volume.limits());
   return json;
 }
@@ -102,6 +103,18 @@ CommandResult resize_volume(PlacementClient& client, const VolumeArguments& argu
   REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_idempotent(rpc::kResizeVolume, update));
   return Output{make_summary_json(volume), fmt::format("Volume {} has {}.\n", volume.name(),
                                                        format_size(volume.size_bytes()))};
+}
+
+CommandResult place_volume(PlacementClient& client, const VolumeArguments& arguments) {
+  proto::VolumeUpdate update;
+  update.set_name(arguments.name);
+  update.set_spreads_over_zones(arguments.spreads_over_zones);
+  REMORA_ASSIGN_OR_RETURN(const auto volume,
+                          client.call_without_late_resend(rpc::kPlaceVolume, update));
+  return Output{make_summary_json(volume),
+                fmt::format("The copies of volume {} will {}.\n", volume.name(),
+                            volume.spreads_over_zones() ? "spread over the zones"
+                                                        : "follow its VM into one zone")};
 }
 
 CommandResult limit_volume(PlacementClient& client, const VolumeArguments& arguments) {

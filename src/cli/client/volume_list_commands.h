@@ -20,9 +20,13 @@ std::vector<std::string> list_state_names();
 Json make_limits_json(const proto::IoLimits& limits);
 // Returns an empty string if there is no limit.
 std::string format_limits(const proto::IoLimits& limits);
+inline const char* format_zone_policy(bool spreads_over_zones) {
+  return spreads_over_zones ? "spread" : "follow";
+}
 
 CommandResult list_volumes(PlacementClient& client, const VolumeFilter& filter);
 CommandResult resize_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult place_volume(PlacementClient& client, const VolumeArguments& arguments);
 CommandResult limit_volume(PlacementClient& client, const VolumeArguments& arguments);
 
 }  // namespace remora::cli

@@ -82,6 +82,12 @@ absl::Status validate_options(const DevOptions& options) {
     return absl::InvalidArgumentError(
         fmt::format("--devices {}: expected 1 to {}", count, kMaxDeviceCount));
   }
+  if (options.zone_count &&
+      (*options.zone_count < 1 || *options.zone_count > *options.node_count)) {
+    return absl::InvalidArgumentError(
+        fmt::format("--zones {}: expected 1 to {}, the number of hosts", *options.zone_count,
+                    *options.node_count));
+  }
   if (options.reserved_cores) {
     REMORA_RETURN_IF_ERROR(validate_core_options(*options.reserved_cores, *options.node_count,
                                                  options.io_thread_count));
@@ -197,6 +203,14 @@ std::vector<fs::path> list_device_directories(const fs::path& directory, int dev
   return paths;
 }
 
+std::string select_host_zone(const DevCluster& cluster, const std::string& name,
+                             const DevOptions& options) {
+  if (!options.zone_count) return "";
+  const std::vector<std::string> hosts = cluster.get_host_names();
+  return fmt::format("zone{}", (std::ranges::find(hosts, name) - hosts.begin()) *
+                                   *options.zone_count / std::ssize(hosts));
+}
+
 absl::Status create_host_config(const DevCluster& cluster, const ClusterConfig& config,
                                 const std::string& name, const std::string& address,
                                 const DevOptions& options) {
@@ -204,6 +218,7 @@ absl::Status create_host_config(const DevCluster& cluster, const ClusterConfig& 
       make_node_config(cluster, cluster.get_config_path(name), config,
                        {.name = name,
                         .domain = name,
+                        .zone = select_host_zone(cluster, name, options),
                         .listen_address = address,
                         .data_directories = list_device_directories(
                             cluster.get_data_directory(name), options.device_count.value_or(1)),
@@ -309,6 +324,9 @@ absl::Status check_dev_options(const DevCluster& cluster, const DevOptions& opti
   for (const std::string& name : hosts) {
     REMORA_ASSIGN_OR_RETURN(const NodeConfig host, load_node_config(cluster.get_config_path(name)));
     compare_option("--capacity", options.capacity_bytes, host.devices.front().capacity_bytes, name);
+    if (options.zone_count)
+      compare_option("--zones", std::optional(select_host_zone(cluster, name, options)),
+                     host.node.zone, name);
     compare_option("--devices", options.device_count, std::ssize(host.devices), name);
     compare_option("--io-threads", options.io_thread_count, host.io_thread_count, name);
     compare_option("--preallocate", options.is_preallocated ? std::optional(false) : std::nullopt,

@@ -12,6 +12,7 @@ namespace remora::cli {
 // An absent value selects the default for a new cluster, and the stored value for an existing one.
 struct DevOptions {
   std::optional<int> node_count;
+  std::optional<int> zone_count;
   std::optional<int> device_count;
   std::optional<int> io_thread_count;
   std::optional<CoreSet> reserved_cores;  // Of all hosts.

@@ -76,6 +76,7 @@ absl::Status HypervisorPolicy::restrict_request(proto::VolumeUpdate& request,
   if (request.has_size_bytes() || request.has_iops() || request.has_bytes_per_second()) {
     return make_denial("change a volume's size or limits");
   }
+  if (request.has_spreads_over_zones()) return make_denial("change a volume's zones");
   return restrict_request(static_cast<google::protobuf::Message&>(request), record);
 }
 

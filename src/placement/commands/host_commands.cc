@@ -238,6 +238,7 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   proto::HostStatus status;
   status.set_name(host.name);
   status.set_domain(host.domain);
+  status.set_zone(host.zone);
   status.set_is_up(host.is_up);
   status.set_is_incompatible(host.is_incompatible);
   status.set_is_draining(host.is_draining);

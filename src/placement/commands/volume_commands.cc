@@ -61,6 +61,7 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   record.set_size_bytes(request.size_bytes());
   if (request.has_limits()) *record.mutable_limits() = request.limits();
   record.set_is_importing(request.is_importing());
+  record.set_spreads_over_zones(request.spreads_over_zones());
   for (const Addition& addition : members) {
     *record.add_members() = make_member(addition, ReplicaId(context.draw_id()));
   }
@@ -86,13 +87,15 @@ void VolumeCommands::create_volume(const proto::CreateVolumeRequest& request,
 void VolumeCommands::choose_hosts(const proto::CreateVolumeRequest& request,
                                   CommandDeadline deadline, const HostView* first_host,
                                   StatusReply done) {
-  const auto members = plan_initial_members(context_.hosts, first_host);
+  const auto members =
+      plan_initial_members(context_.hosts, first_host, request.spreads_over_zones());
   if (members.ok() && std::ssize(*members) > kCopyCount) {
     return execute_creation(request, deadline, *members, {}, std::move(done));
   }
   context_.monitor.refresh_all_hosts(
       [this, request, deadline, first_host, done = std::move(done)]() mutable {
-        const auto members = plan_initial_members(context_.hosts, first_host);
+        const auto members =
+            plan_initial_members(context_.hosts, first_host, request.spreads_over_zones());
         if (!members.ok()) return done(members.status());
         execute_creation(request, deadline, *members, {}, std::move(done));
       });

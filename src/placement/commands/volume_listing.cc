@@ -148,6 +148,7 @@ proto::VolumeSummary summarize_volume(const proto::VolumeRecord& record) {
   summary.set_state(get_state(record));
   summary.set_epoch(record.epoch());
   *summary.mutable_limits() = record.limits();
+  summary.set_spreads_over_zones(record.spreads_over_zones());
   if (has_guest(record)) {
     summary.set_owner(record.attachment().host());
     summary.set_migration_destination(record.successor().attachment().host());

@@ -94,6 +94,7 @@ proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
   status.set_size_bytes(record.size_bytes());
   status.set_epoch(record.epoch());
   *status.mutable_limits() = record.limits();
+  status.set_spreads_over_zones(record.spreads_over_zones());
   status.set_serial(metadata::get_serial(record));
   if (record.attachment().has_vm()) {
     *status.mutable_vm() = record.attachment().vm();

@@ -34,6 +34,7 @@ MaintenancePlanner::MaintenancePlanner(const std::vector<const HostView*>& hosts
     hosts_.push_back({
         .name = host->name,
         .domain = host->domain,
+        .zone = host->zone,
         .is_pending = selected.empty() || selected.contains(host->name),
         .is_draining = host->is_draining,
         .accepts_copies = host->is_in_service(),
@@ -177,7 +178,7 @@ proto::MaintenancePlan::Batch MaintenancePlanner::plan_moves(const Batch& batch)
     hosts_[source].is_pending = false;
     hosts_[source].volume_count = 0;
     for (Guest& guest : std::exchange(hosts_[source].guests, {})) {
-      const auto destination = choose_destination(guest, destinations);
+      const auto destination = choose_destination(guest, hosts_[source].zone, destinations);
       for (const Disk& disk : guest.disks) {
         *result.add_moves() = describe_move(disk, source, destination);
       }
@@ -220,13 +221,14 @@ size_t MaintenancePlanner::get_max_volume_count(const Guest& guest,
 }
 
 std::optional<MaintenancePlanner::HostIndex> MaintenancePlanner::choose_destination(
-    const Guest& guest, const std::vector<HostIndex>& destinations) const {
+    const Guest& guest, const std::string& zone, const std::vector<HostIndex>& destinations) const {
   const size_t max_volume_count = get_max_volume_count(guest, destinations.size());
   // A host's copies share its rate, so they are spread before the guests are. A guest on a host
   // that is already patched need not move again.
   const auto get_rank = [&](HostIndex host) {
     const uint64_t missing_bytes = guest.count_missing_bytes(host);
-    return std::tuple(missing_bytes, missing_bytes != 0 ? hosts_[host].incoming_bytes : 0,
+    return std::tuple(hosts_[host].zone != zone, missing_bytes,
+                      missing_bytes != 0 ? hosts_[host].incoming_bytes : 0,
                       hosts_[host].count_volumes(), hosts_[host].is_pending);
   };
   std::optional<HostIndex> best;
@@ -238,7 +240,7 @@ std::optional<MaintenancePlanner::HostIndex> MaintenancePlanner::choose_destinat
     if (guest.has_copies_on(host) && std::ranges::binary_search(destinations, host))
       consider_host(host);
   }
-  if (best) return best;
+  if (best && hosts_[*best].zone == zone) return best;
   for (const HostIndex host : destinations) {
     if (hosts_[host].free_bytes >= guest.count_missing_bytes(host)) consider_host(host);
   }

@@ -30,8 +30,8 @@ class MaintenancePlanner {
   // Hosts drain together only if three domains can still hold their copies.
   std::vector<Batch> form_batches() const;
   // Gives each guest of the batch's hosts the least busy host that holds a copy of all its volumes,
-  // or else the one with space that lacks the fewest bytes. A guest returns if its source keeps its
-  // copies.
+  // or else the one with space that lacks the fewest bytes. A host of its zone outranks all others.
+  // A guest returns if its source keeps its copies.
   proto::MaintenancePlan::Batch plan_moves(const Batch& batch);
 
  private:
@@ -55,6 +55,7 @@ class MaintenancePlanner {
   struct Host {
     std::string name;
     std::string domain;
+    std::string zone;
     bool is_pending;  // Selected, and in no batch that plan_moves() has seen.
     bool is_draining;
     bool accepts_copies;
@@ -75,7 +76,7 @@ class MaintenancePlanner {
   size_t get_max_batch_size() const;
   bool can_drain_together(const Batch& batch, const Batch& added) const;
   size_t get_max_volume_count(const Guest& guest, size_t destination_count) const;
-  std::optional<HostIndex> choose_destination(const Guest& guest,
+  std::optional<HostIndex> choose_destination(const Guest& guest, const std::string& zone,
                                               const std::vector<HostIndex>& destinations) const;
   void move_guest(Guest guest, HostIndex source, HostIndex destination,
                   proto::MaintenancePlan::Batch& result);
