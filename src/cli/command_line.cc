@@ -17,6 +17,7 @@
 #include "cli/libvirt/libvirt_hook.h"
 #include "cli/metadata_commands.h"
 #include "cli/setup_command_line.h"
+#include "cli/snapshot_command_line.h"
 #include "cli/volume_command_line.h"
 #include "os/supervision.h"
 
@@ -29,6 +30,7 @@ struct Arguments : CommonArguments {
   std::string config_path;
   bool is_check_only = false;
   VolumeCommandArguments volume;
+  SnapshotArguments snapshot;
   HostArguments host;
   CopyArguments copies;
   EventArguments events;
@@ -172,6 +174,7 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
       "Every command accepts --cluster DIR (default: $REMORA_CLUSTER, or /etc/remora) and --json.");
   app.get_formatter()->column_width(32);
   add_volume_commands(app, *values, values->volume);
+  add_snapshot_commands(app, *values, values->snapshot);
   // Defining the other commands would lengthen a migration's pause.
   const bool is_volume_command = argument_count > 1 && std::string_view(arguments[1]) == "volume";
   if (!is_volume_command) {

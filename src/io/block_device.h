@@ -66,6 +66,7 @@ class BlockDevice {
   virtual ~BlockDevice() = default;
 
   virtual uint64_t get_size_bytes() const = 0;
+  virtual bool is_read_only() const { return false; }
   virtual void read(uint64_t offset_bytes, Buffer destination, Completion done) = 0;
   // The device may keep `data` after completion, so nobody may modify it again.
   virtual void write(uint64_t offset_bytes, Buffer data, Completion done) = 0;

@@ -34,6 +34,10 @@ absl::Status validate_name(std::string_view kind, std::string_view name) {
 
 absl::Status validate_volume_name(std::string_view name) { return validate_name("volume", name); }
 
+absl::Status validate_snapshot_name(std::string_view name) {
+  return validate_name("snapshot", name);
+}
+
 absl::Status validate_host_name(std::string_view name) { return validate_name("host", name); }
 
 }  // namespace remora::metadata

@@ -5,12 +5,31 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "metadata/names.h"
 #include "metadata/unproven_records.h"
 
 namespace remora::metadata {
 
 std::string format_snapshot_name(const std::string& volume_name, const std::string& snapshot_name) {
   return volume_name + "@" + snapshot_name;
+}
+
+absl::StatusOr<proto::SnapshotName> parse_snapshot_name(const std::string& text) {
+  const size_t separator_index = text.find('@');
+  if (separator_index == std::string::npos)
+    return absl::InvalidArgumentError("invalid snapshot: expected VOLUME@NAME");
+  REMORA_RETURN_IF_ERROR(validate_volume_name(text.substr(0, separator_index)));
+  REMORA_RETURN_IF_ERROR(validate_snapshot_name(text.substr(separator_index + 1)));
+  proto::SnapshotName name;
+  name.set_volume(text.substr(0, separator_index));
+  name.set_name(text.substr(separator_index + 1));
+  return name;
+}
+
+absl::Status make_unknown_snapshot_error(const std::string& volume_name,
+                                         const std::string& snapshot_name) {
+  return absl::NotFoundError(fmt::format("snapshot '{}' does not exist",
+                                         format_snapshot_name(volume_name, snapshot_name)));
 }
 
 const proto::Snapshot* find_snapshot(const proto::VolumeRecord& record, uint64_t id) {
@@ -29,8 +48,7 @@ absl::StatusOr<proto::Snapshot> get_snapshot(const proto::VolumeRecord& record,
   for (const proto::Snapshot& snapshot : record.snapshots()) {
     if (snapshot.name() == name) return snapshot;
   }
-  return absl::NotFoundError(
-      fmt::format("snapshot '{}' does not exist", format_snapshot_name(record.name(), name)));
+  return make_unknown_snapshot_error(record.name(), name);
 }
 
 absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& record,
@@ -41,6 +59,14 @@ absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& r
   return absl::FailedPreconditionError(
       fmt::format("snapshot '{}' is being deleted; if `snapshot delete` has failed, repeat it",
                   format_snapshot_name(record.name(), name)));
+}
+
+absl::Status check_snapshot_is_detached(const proto::VolumeRecord& record,
+                                        const proto::Snapshot& snapshot) {
+  if (snapshot.attached_hosts().empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "snapshot '{}' is attached to host '{}'; detach it first",
+      format_snapshot_name(record.name(), snapshot.name()), snapshot.attached_hosts(0)));
 }
 
 absl::Status check_snapshot_addition(const proto::VolumeRecord& record, const std::string& name) {

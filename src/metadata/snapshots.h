@@ -6,6 +6,7 @@
 #include <string>
 
 #include "proto/records.pb.h"
+#include "proto/snapshots.pb.h"
 
 namespace remora::metadata {
 
@@ -16,6 +17,9 @@ inline constexpr int kMaxSnapshotGroupSize = 32;
 
 // Returns "volume@snapshot".
 std::string format_snapshot_name(const std::string& volume_name, const std::string& snapshot_name);
+absl::StatusOr<proto::SnapshotName> parse_snapshot_name(const std::string& text);
+absl::Status make_unknown_snapshot_error(const std::string& volume_name,
+                                         const std::string& snapshot_name);
 
 // These return null if the record does not list the snapshot.
 const proto::Snapshot* find_snapshot(const proto::VolumeRecord& record, uint64_t id);
@@ -27,6 +31,8 @@ absl::StatusOr<proto::Snapshot> get_snapshot(const proto::VolumeRecord& record,
 absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& record,
                                                     const std::string& name);
 
+absl::Status check_snapshot_is_detached(const proto::VolumeRecord& record,
+                                        const proto::Snapshot& snapshot);
 // Fails if `name` is in use, or the volume has kMaxSnapshotCount snapshots.
 absl::Status check_snapshot_addition(const proto::VolumeRecord& record, const std::string& name);
 // `snapshot` has the sequence of a cut in `epoch`. Fails with kAborted if that cut has expired.

@@ -30,7 +30,8 @@ void add_tombstones(const proto::VolumeRecord& current, Revision revision,
   }
 }
 
-// Returns the values of the record's attachment keys, by key.
+// Returns the values of the record's attachment keys, by key. That of a host which serves only
+// snapshots is empty.
 std::map<std::string, std::string> make_attachment_entries(const proto::VolumeRecord& record) {
   std::map<std::string, std::string> entries;
   for (const auto* attachment : list_attachments(record)) {
@@ -38,22 +39,39 @@ std::map<std::string, std::string> make_attachment_entries(const proto::VolumeRe
     entries.emplace(get_attachment_key(attachment->host(), VolumeId(record.id())),
                     encode_value(*attachment));
   }
+  for (const proto::Snapshot& snapshot : record.snapshots()) {
+    for (const std::string& host : snapshot.attached_hosts())
+      entries.emplace(get_attachment_key(host, VolumeId(record.id())), "");
+  }
   return entries;
+}
+
+int64_t count_attached_snapshots(const proto::VolumeRecord& record, std::string_view host) {
+  return std::ranges::count_if(record.snapshots(), [host](const proto::Snapshot& snapshot) {
+    return std::ranges::count(snapshot.attached_hosts(), host) != 0;
+  });
 }
 
 // What the hosts of the attachment and the successor act on.
 auto get_watched_fields(const proto::VolumeRecord& record) {
   return std::tuple(record.epoch(), record.attachment().SerializeAsString(),
                     record.successor().SerializeAsString(), record.size_bytes(),
-                    record.limits().SerializeAsString());
+                    record.limits().SerializeAsString(), record.snapshots_version());
 }
 
 void update_attachment_keys(const proto::VolumeRecord& current, const proto::VolumeRecord& next,
                             Transaction& transaction) {
   if (get_watched_fields(current) == get_watched_fields(next)) return;
   const auto next_entries = make_attachment_entries(next);
-  for (const auto& [key, value] : next_entries) transaction.puts.push_back({key, value});
-  for (const auto& [key, value] : make_attachment_entries(current)) {
+  const auto current_entries = make_attachment_entries(current);
+  for (const auto& [key, value] : next_entries) {
+    // Any number of hosts may serve snapshots, and a transaction's size is limited.
+    if (!value.empty() || !current_entries.contains(key) || !current_entries.at(key).empty() ||
+        count_attached_snapshots(current, get_order_host(key)) !=
+            count_attached_snapshots(next, get_order_host(key)))
+      transaction.puts.push_back({key, value});
+  }
+  for (const auto& [key, value] : current_entries) {
     if (!next_entries.contains(key)) transaction.deletes.push_back(key);
   }
 }

@@ -1,6 +1,7 @@
 #include "metadata/volume_settings.h"
 
 #include "base/status_macros.h"
+#include "metadata/snapshots.h"
 
 namespace remora::metadata {
 namespace {
@@ -41,6 +42,13 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
     return absl::FailedPreconditionError(
         fmt::format("volume '{}' is no longer attached for this import or restore", record.name()));
   }
+  if (update.rollback_snapshot_id() != 0) {
+    const proto::Snapshot* snapshot = find_snapshot(record, update.rollback_snapshot_id());
+    if (!starts_restore || snapshot == nullptr || snapshot->deletion_id() != 0) {
+      return absl::FailedPreconditionError(
+          fmt::format("volume '{}' no longer has the snapshot of this rollback", record.name()));
+    }
+  }
   proto::IoLimits limits = record.limits();
   if (update.has_iops()) limits.set_iops(update.iops());
   if (update.has_bytes_per_second()) limits.set_bytes_per_second(update.bytes_per_second());
@@ -49,8 +57,14 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
   record.set_size_bytes(size_bytes);
   if (update.has_spreads_over_zones()) record.set_spreads_over_zones(update.spreads_over_zones());
   if (sets_limits(update)) *record.mutable_limits() = limits;
-  if (starts_restore) record.set_is_importing(true);
-  if (update.finishes_import()) record.set_is_importing(false);
+  if (starts_restore || update.finishes_import()) {
+    record.set_is_importing(!update.finishes_import());
+    record.set_rollback_snapshot_id(update.finishes_import() ? 0 : update.rollback_snapshot_id());
+  }
+  if (update.finishes_import() && update.rollback_snapshot_id() != 0) {
+    record.set_last_rollback_snapshot_id(update.rollback_snapshot_id());
+    record.set_last_rollback_sequence(update.rollback_sequence());
+  }
   return absl::OkStatus();
 }
 

@@ -105,6 +105,8 @@ void add_store_metrics(MetricSet& metrics, const proto::StoreStatistics& store) 
   add_gauge("store_failed", "1 if the device is out of service.", store.is_failed());
   add_gauge("store_capacity_bytes", "Size of the store.", store.capacity_bytes());
   add_gauge("store_live_bytes", "Data that replicas refer to.", store.live_bytes());
+  add_gauge("store_retained_bytes", "Live data that only snapshots contain.",
+            store.retained_bytes());
   add_gauge("store_available_bytes", "Data that can be added before writes are refused.",
             store.available_bytes());
   add_gauge("store_replicas", "Replicas in the store, spares included.", store.replica_count());

@@ -50,6 +50,7 @@ void AttachmentTable::handle_watch_update(const WatchUpdate& update) {
   if (update.is_snapshot) {
     for (const auto& [id, entry] : entries_) refresh_volume(entry.attachment->get_volume_id());
     for (const VolumeId id : omitted_volumes_) refresh_volume(id);
+    for (const VolumeId id : snapshot_exports_.list_volumes()) refresh_volume(id);
   }
   for (const KeyValue& change : update.changes) {
     if (const auto id = metadata::parse_trailing_id(change.key)) refresh_volume(VolumeId(*id));
@@ -157,8 +158,16 @@ bool AttachmentTable::has_active_suspended_attachment(VolumeId id) const {
 void AttachmentTable::reconcile_volume(VolumeId id,
                                        const absl::StatusOr<metadata::VersionedVolume>& volume) {
   if (volume.ok() || absl::IsNotFound(volume.status())) omitted_volumes_.erase(id);
-  if (volume.ok()) open_attachments(volume->record);
-  if (absl::IsNotFound(volume.status())) exporter_.close_suspended_connections(id);
+  if (volume.ok()) {
+    open_attachments(volume->record);
+    const absl::StatusOr<bool> has_opened = snapshot_exports_.reconcile_volume(*volume);
+    if (!has_opened.ok())
+      spdlog::error("volume {}: {}", volume->record.name(), has_opened.status().ToString());
+    if (has_opened.value_or(true)) volumes_to_refresh_.insert(id);
+  } else if (absl::IsNotFound(volume.status())) {
+    exporter_.close_suspended_connections(id);
+    snapshot_exports_.close_exports(id);
+  }
   for (auto& [attachment_id, entry] : entries_) {
     if (entry.attachment->get_volume_id() != id) continue;
     if (volume.ok()) {
@@ -176,7 +185,7 @@ void AttachmentTable::open_attachments(const proto::VolumeRecord& record) {
     if (identity.host() != host_.host_name) return;
     if (const auto attachment = open_attachment(identity, record); !attachment.ok()) {
       spdlog::error("volume {}: {}", record.name(), attachment.status().ToString());
-      volumes_without_socket_.insert(volume_id);
+      volumes_to_refresh_.insert(volume_id);
     }
   };
   for (const proto::Attachment* named : metadata::list_attachments(record)) open_if_local(*named);
@@ -380,7 +389,7 @@ void AttachmentTable::sweep_entries() {
     if (is_expired && entry.meter) erased_counters_.add_counters(entry.meter->get_counters());
     iterator = is_expired ? entries_.erase(iterator) : std::next(iterator);
   }
-  for (const VolumeId id : std::exchange(volumes_without_socket_, {})) refresh_volume(id);
+  for (const VolumeId id : std::exchange(volumes_to_refresh_, {})) refresh_volume(id);
   sweep_timer_.start(kSweepInterval, [this] { sweep_entries(); });
 }
 

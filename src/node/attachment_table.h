@@ -7,8 +7,10 @@
 #include "node/domain_write_gate.h"
 #include "node/metered_device.h"
 #include "node/ownership_reporter.h"
+#include "node/snapshot_exports.h"
 #include "node/throttled_device.h"
 #include "replication/attachment/attachment.h"
+#include "replication/snapshot/rollback.h"
 
 namespace remora {
 
@@ -51,6 +53,9 @@ class AttachmentTable {
   DomainWriteGate* find_write_gate(AttachmentId id) const {
     return entries_.contains(id) ? entries_.at(id).write_gate.get() : nullptr;
   }
+  // Null until the caller starts one. It ends with the attachment.
+  std::unique_ptr<Rollback>& get_rollback(AttachmentId id) { return entries_.at(id).rollback; }
+  const SnapshotExports& get_snapshot_exports() const { return snapshot_exports_; }
   // Empty for an internal attachment.
   ExportAddresses get_addresses(AttachmentId id) const;
   // Zero for an internal or unknown attachment.
@@ -73,6 +78,7 @@ class AttachmentTable {
     std::unique_ptr<ThrottledDevice> device;
     std::unique_ptr<MeteredDevice> meter;
     std::unique_ptr<Export> guest_export;
+    std::unique_ptr<Rollback> rollback;
     Revision settings_revision = 0;
     bool has_placeholder_name = false;  // And serial: it was opened without a record.
     bool was_unused = false;            // At the previous sweep.
@@ -103,10 +109,11 @@ class AttachmentTable {
   metadata::EventRecorder events_;
   std::set<VolumeId> omitted_volumes_;  // By a recovery, although they have a guest here.
   std::map<AttachmentId, Entry> entries_;
+  SnapshotExports snapshot_exports_{host_, exporter_};
   GuestCounters erased_counters_;  // Of the entries that no longer exist.
   // Volumes whose record is being read, and whether it must then be read again.
   std::map<VolumeId, bool> refreshes_;
-  std::set<VolumeId> volumes_without_socket_;  // The next sweep refreshes them.
+  std::set<VolumeId> volumes_to_refresh_;  // At the next sweep.
   Timer sweep_timer_;
   Lifetime lifetime_;
 };

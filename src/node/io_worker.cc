@@ -1,8 +1,10 @@
 #include "node/io_worker.h"
 
 #include "metadata/keys.h"
+#include "node/cut_service.h"
 #include "node/domain_service.h"
 #include "node/handover_service.h"
+#include "node/rollback_service.h"
 #include "node/statistics.h"
 #include "node/tap_service.h"
 #include "rpc/stream_pair.h"
@@ -49,6 +51,8 @@ IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events event
       attachments_(host_, context.exporter, std::move(events.on_attachments_loaded)),
       commands_(host_, attachments_, volume_server_) {
   add_handover_handlers(host_, attachments_, volume_server_);
+  add_cut_handlers(host_, attachments_, volume_server_);
+  add_rollback_handler(host_, attachments_, volume_server_);
   add_domain_handler(attachments_, volume_server_);
   add_tap_handler(host_.loop, attachments_, volume_server_);
 }

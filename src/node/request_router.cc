@@ -76,7 +76,8 @@ void RequestRouter::add_volume_handlers(rpc::Server& server) {
               rpc::kHostCancelMigration, rpc::kHostFenceSource, rpc::kAwaitSwitchover,
               rpc::kHostUpdateVolume, rpc::kChangeMembers, rpc::kCountConnections,
               rpc::kPrepareHandover, rpc::kRelease, rpc::kForwardRead, rpc::kCheckServing,
-              rpc::kReadTap, rpc::kInspectDomain, rpc::kConfirmMembers);
+              rpc::kReadTap, rpc::kInspectDomain, rpc::kConfirmMembers, rpc::kCutStreams,
+              rpc::kUpdateSnapshotExport, rpc::kHostRollBack);
 }
 
 Network::AcceptCallback RequestRouter::find_destination(const rpc::Route& route) {

@@ -68,6 +68,7 @@ proto::StoreStatistics describe_store(const MemberContext& context) {
   const StoreUsage usage = store.get_usage();
   statistics.set_capacity_bytes(usage.capacity_bytes);
   statistics.set_live_bytes(usage.live_bytes);
+  statistics.set_retained_bytes(usage.retained_bytes);
   statistics.set_available_bytes(usage.available_bytes);
   const StoreActivity activity = store.get_activity();
   statistics.set_read_bytes(activity.read_bytes);

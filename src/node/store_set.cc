@@ -34,6 +34,7 @@ proto::StoreReport make_open_report(const StoreSummary& store) {
   report.set_failure(std::string(store.health.message()));
   report.set_capacity_bytes(usage.capacity_bytes);
   report.set_live_bytes(usage.live_bytes);
+  report.set_retained_bytes(usage.retained_bytes);
   report.set_available_bytes(usage.available_bytes);
   report.set_is_file_system_full(usage.is_file_system_full);
   report.set_is_unresponsive(store.is_unresponsive);

@@ -36,6 +36,13 @@ absl::Status check_migration(const HostContext& host, const proto::HostMigration
   return absl::OkStatus();
 }
 
+proto::AttachmentInfo describe_addresses(const ExportAddresses& addresses) {
+  proto::AttachmentInfo info;
+  info.set_nbd_uri(addresses.nbd_uri);
+  info.set_vhost_user_socket(addresses.vhost_user_socket);
+  return info;
+}
+
 bool is_forced_attach(const auto& /*request*/) { return false; }
 bool is_forced_attach(const proto::HostAttachRequest& request) { return request.is_forced(); }
 
@@ -100,6 +107,15 @@ VolumeCommands::VolumeCommands(HostContext& host, AttachmentTable& attachments, 
   server.add_handler(rpc::kConfirmMembers, [this](const auto& request, rpc::Responder responder) {
     if (Owner* owner = find_owner(VolumeId(request.volume_id()), responder))
       owner->confirm_members(request.ignored_host(), rpc::make_status_reply(std::move(responder)));
+  });
+  server.add_handler(rpc::kUpdateSnapshotExport, [this](const proto::HostSnapshotRequest& request,
+                                                        rpc::Responder responder) {
+    auto reply = [this, request, responder = std::move(responder)](const auto& volume) mutable {
+      if (!volume.ok()) return responder.fail(volume.status());
+      responder.reply(describe_addresses(
+          attachments_.get_snapshot_exports().get_addresses(request.snapshot_id())));
+    };
+    attachments_.load_volume(VolumeId(request.volume_id()), std::move(reply));
   });
   server.add_handler(rpc::kCountConnections, [this](const auto& request, rpc::Responder responder) {
     proto::CountConnectionsResponse response;
@@ -368,11 +384,8 @@ StatusCallback VolumeCommands::make_attachment_reply(Attachment& attachment,
                                                      rpc::Responder responder) const {
   return [this, &attachment, responder = std::move(responder)](const absl::Status& status) mutable {
     if (!status.ok()) return responder.fail(status);
-    proto::AttachmentInfo info;
-    const ExportAddresses addresses =
-        attachments_.get_addresses(AttachmentId(attachment.get_identity().id()));
-    info.set_nbd_uri(addresses.nbd_uri);
-    info.set_vhost_user_socket(addresses.vhost_user_socket);
+    proto::AttachmentInfo info = describe_addresses(
+        attachments_.get_addresses(AttachmentId(attachment.get_identity().id())));
     if (const Owner* owner = attachment.get_owner()) info.set_epoch(owner->get_epoch().value());
     responder.reply(info);
   };

@@ -8,6 +8,7 @@
 #include "placement/commands/host_commands.h"
 #include "placement/commands/maintenance_commands.h"
 #include "placement/commands/migration_commands.h"
+#include "placement/commands/snapshot_commands.h"
 #include "placement/commands/volume_commands.h"
 #include "placement/control/balancer.h"
 #include "placement/control/reconciler.h"
@@ -39,7 +40,8 @@ class Leader {
   template <class Commands>
   Commands& get_commands() {
     return std::get<Commands&>(std::tie(volume_commands_, attachment_commands_, migration_commands_,
-                                        host_commands_, maintenance_commands_, copy_limiter_));
+                                        host_commands_, maintenance_commands_, copy_limiter_,
+                                        snapshot_commands_));
   }
 
  private:
@@ -61,6 +63,7 @@ class Leader {
   VolumeCommands volume_commands_;
   AttachmentCommands attachment_commands_;
   MigrationCommands migration_commands_{context_};
+  SnapshotCommands snapshot_commands_{context_};
   HostCommands host_commands_;
   MaintenanceCommands maintenance_commands_;
   CopyLimiter copy_limiter_;

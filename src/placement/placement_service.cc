@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "metadata/generation_guard.h"
+#include "metadata/snapshots.h"
 #include "placement/commands/authorization.h"
 #include "placement/events/command_event.h"
 #include "placement/events/event_log.h"
@@ -21,6 +22,7 @@ using placement::HostCommands;
 using placement::Leader;
 using placement::MaintenanceCommands;
 using placement::MigrationCommands;
+using placement::SnapshotCommands;
 using placement::VolumeCommands;
 
 namespace {
@@ -56,6 +58,22 @@ std::string get_command_name(const rpc::Method<Request, Response>& method, const
   return method.name;
 }
 
+// Returns the arguments of each event of a command. A group of snapshots has one for each volume.
+template <class Request>
+auto list_event_arguments(const Request& request) {
+  if constexpr (std::is_same_v<Request, proto::CreateSnapshotsRequest>) {
+    std::vector<proto::SnapshotRequest> parts(
+        std::min(request.snapshots_size(), metadata::kMaxSnapshotGroupSize));
+    for (int index = 0; index < std::ssize(parts); ++index) {
+      parts[index].set_name(request.snapshots(index).volume());
+      parts[index].set_snapshot(request.snapshots(index).name());
+    }
+    return parts;
+  } else {
+    return std::span(&request, 1);
+  }
+}
+
 }  // namespace
 
 class PlacementService::Instance {
@@ -80,6 +98,12 @@ class PlacementService::Instance {
     add_command(rpc::kFindSalvageSources, &VolumeCommands::find_salvage_sources);
     add_command(rpc::kFinishSalvage, &VolumeCommands::finish_salvage);
     add_command(rpc::kCheckFence, &VolumeCommands::check_fence);
+    add_command(rpc::kCreateSnapshots, &SnapshotCommands::create_snapshots);
+    add_command(rpc::kListSnapshots, &SnapshotCommands::list_snapshots);
+    add_command(rpc::kDeleteSnapshot, &SnapshotCommands::delete_snapshot);
+    add_command(rpc::kAttachSnapshot, &SnapshotCommands::attach_snapshot);
+    add_command(rpc::kDetachSnapshot, &SnapshotCommands::detach_snapshot);
+    add_command(rpc::kRollBackVolume, &SnapshotCommands::roll_back_volume);
     add_command(rpc::kAttachVolume, &AttachmentCommands::attach_volume);
     add_command(rpc::kDetachVolume, &AttachmentCommands::detach_volume);
     add_command(rpc::kPrepareMigration, &MigrationCommands::prepare_migration);
@@ -138,16 +162,18 @@ class PlacementService::Instance {
         if (store_.has_outdated_watches()) return responder.fail(make_reloading_error());
       }
       const PeerIdentity caller = responder.get_caller();
-      std::optional<placement::CommandEvent> event;
+      std::vector<placement::CommandEvent> events;
       if (method.roles != rpc::kReaders && !is_repetition(request)) {
-        event.emplace(event_log_.get_recorder(), caller.name, get_command_name(method, request),
-                      request);
+        for (const auto& arguments : list_event_arguments(request)) {
+          events.emplace_back(event_log_.get_recorder(), caller.name,
+                              get_command_name(method, request), arguments);
+        }
       }
       if (is_awaited_by_guest<Commands>(method)) leader_->prioritize_commands();
       const auto shared_responder = std::make_shared<rpc::Responder>(std::move(responder));
       auto reply = [this, method, command_id = ++last_command_id_,
                     generation = store_.get_generation(), caller, shared_responder,
-                    event = std::move(event)](absl::StatusOr<Response> result) mutable {
+                    events = std::move(events)](absl::StatusOr<Response> result) mutable {
         // The query's own read of etcd may have found a generation that the caches lack.
         if (is_query(method) && generation != store_.get_generation()) {
           result = make_reloading_error();
@@ -158,7 +184,7 @@ class PlacementService::Instance {
         if (!result.ok())
           result = leader_->get_context().tokens.annotate_failure(command_id, result.status());
         send_result(*shared_responder, result);
-        if (event) event->record_outcome(result.status());
+        for (placement::CommandEvent& event : events) event.record_outcome(result.status());
       };
       const placement::Context context = leader_->get_context();
       std::erase_if(responders_, [](const auto& entry) { return entry.second.expired(); });

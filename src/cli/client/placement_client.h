@@ -88,6 +88,8 @@ class PlacementClient {
   }
 
   const ClientConfig& get_config() const { return config_; }
+  // Returns a random identifier, which is never zero.
+  uint64_t draw_id() { return reactor_->draw_random() | 1; }
   // Selects the leader's endpoint with a read-only call.
   absl::Status find_leader();
   // Lists all hosts if `host` is empty.

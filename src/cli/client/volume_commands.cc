@@ -8,6 +8,7 @@
 
 #include "base/status_macros.h"
 #include "cli/client/diagnosis_output.h"
+#include "cli/client/snapshot_commands.h"
 #include "cli/client/volume_list_commands.h"
 #include "config/sizes.h"
 #include "proto/host_control.pb.h"
@@ -63,26 +64,29 @@ Json make_volume_json(const proto::VolumeStatus& volume) {
          {"filled_chunk_count", member.filled_chunk_count()}});
     members.back().update(make_diagnosis_json(member));
   }
-  return {{"name", volume.name()},
-          {"size_bytes", volume.size_bytes()},
-          {"allocated_bytes",
-           make_value_or_null(volume.has_allocated_bytes(), volume.allocated_bytes())},
-          {"owner", make_string_or_null(volume.owner())},
-          {"epoch", volume.epoch()},
-          {"migration_destination", make_string_or_null(volume.migration_destination())},
-          {"locality", make_value_or_null(volume.has_locality(), volume.locality())},
-          {"min_durable_copies",
-           make_value_or_null(volume.has_min_durable_copies(), volume.min_durable_copies())},
-          {"replica_hosts", get_replica_hosts(volume)},
-          {"wait_reason", make_string_or_null(volume.wait_reason())},
-          {"read_counts", make_read_counts_json(volume)},
-          {"limits", make_limits_json(volume.limits())},
-          {"zones", format_zone_policy(volume.spreads_over_zones())},
-          {"serial", volume.serial()},
-          {"vm", volume.has_vm() ? Json{{"name", volume.vm().name()}, {"uuid", volume.vm().uuid()}}
-                                 : Json()},
-          {"is_importing", volume.is_importing()},
-          {"members", std::move(members)}};
+  return {
+      {"name", volume.name()},
+      {"size_bytes", volume.size_bytes()},
+      {"allocated_bytes",
+       make_value_or_null(volume.has_allocated_bytes(), volume.allocated_bytes())},
+      {"owner", make_string_or_null(volume.owner())},
+      {"epoch", volume.epoch()},
+      {"migration_destination", make_string_or_null(volume.migration_destination())},
+      {"locality", make_value_or_null(volume.has_locality(), volume.locality())},
+      {"min_durable_copies",
+       make_value_or_null(volume.has_min_durable_copies(), volume.min_durable_copies())},
+      {"replica_hosts", get_replica_hosts(volume)},
+      {"wait_reason", make_string_or_null(volume.wait_reason())},
+      {"read_counts", make_read_counts_json(volume)},
+      {"limits", make_limits_json(volume.limits())},
+      {"zones", format_zone_policy(volume.spreads_over_zones())},
+      {"serial", volume.serial()},
+      {"vm",
+       volume.has_vm() ? Json{{"name", volume.vm().name()}, {"uuid", volume.vm().uuid()}} : Json()},
+      {"is_importing", volume.is_importing()},
+      {"retained_bytes", make_value_or_null(volume.has_retained_bytes(), volume.retained_bytes())},
+      {"snapshots", make_snapshots_json(volume.snapshots())},
+      {"members", std::move(members)}};
 }
 
 // Rounds down, so that 100% means complete.
@@ -130,7 +134,8 @@ std::string format_volume(const proto::VolumeStatus& volume) {
          format_latency(member.store_load().write_latency().recent_mean_ns()),
          format_latency(member.store_load().read_latency().recent_mean_ns())});
   }
-  return format_table(fields) + "\n" + format_table(members);
+  return format_table(fields) + "\n" + format_table(members) +
+         (volume.snapshots().empty() ? "" : "\n" + format_snapshots(volume.snapshots()));
 }
 
 Output describe_volume(const proto::VolumeStatus& volume) {

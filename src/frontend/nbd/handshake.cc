@@ -205,7 +205,9 @@ ExportInfo Handshake::get_export_info() const {
   // Every completed write is durable and visible on all connections, hence kFlagCanMultiConn.
   constexpr uint16_t kFlags = kFlagHasFlags | kFlagSendFlush | kFlagSendFua | kFlagSendTrim |
                               kFlagSendWriteZeroes | kFlagCanMultiConn | kFlagSendFastZero;
-  return {size_bytes_, features_.has_structured_replies ? uint16_t{kFlags | kFlagSendDf} : kFlags};
+  return {size_bytes_,
+          static_cast<uint16_t>(kFlags | (features_.has_structured_replies ? kFlagSendDf : 0) |
+                                (is_read_only_ ? kFlagReadOnly : 0))};
 }
 
 void Handshake::send_reply(OptionReply type, Bytes prefix, Bytes suffix) {

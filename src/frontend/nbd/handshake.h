@@ -33,6 +33,7 @@ class Handshake {
   absl::StatusOr<Progress> consume_message(Bytes& input);
 
   const Features& get_features() const { return features_; }
+  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
 
  private:
   absl::StatusOr<Progress> consume_client_flags(Bytes& input);
@@ -56,6 +57,7 @@ class Handshake {
   Stream& stream_;
   std::string export_name_;
   uint64_t size_bytes_;
+  bool is_read_only_ = false;
   Option option_ = Option::kAbort;  // The option being answered.
   Features features_;
 };

@@ -50,6 +50,7 @@ inline constexpr uint16_t kFlagNoZeroes = 1U << 1;
 
 // Transmission flags.
 inline constexpr uint16_t kFlagHasFlags = 1U << 0;
+inline constexpr uint16_t kFlagReadOnly = 1U << 1;
 inline constexpr uint16_t kFlagSendFlush = 1U << 2;
 inline constexpr uint16_t kFlagSendFua = 1U << 3;
 inline constexpr uint16_t kFlagSendTrim = 1U << 5;

@@ -30,6 +30,7 @@ Session::Session(ExportContext& context, VolumeBudget& budget, std::unique_ptr<S
     phase_ = Phase::kHeader;
   } else {
     handshake_.emplace(*stream_, context.name, context.device.get_size_bytes(), features);
+    handshake_->set_read_only(context.device.is_read_only());
   }
   if (features) stream_->resume_input();
 }

@@ -44,7 +44,8 @@ absl::StatusOr<Backend::Outcome> Backend::handle_message(const Message& message,
   if (is_guest_refused_) return Outcome::kDeferred;
   switch (message.header.type) {
     case RequestType::kGetFeatures:
-      reply.append(kOfferedFeatures);
+      reply.append(kOfferedFeatures |
+                   (environment_.context.device.is_read_only() ? kFeatureReadOnly : 0));
       break;
     case RequestType::kGetProtocolFeatures:
       reply.append(kOfferedProtocolFeatures);

@@ -42,6 +42,7 @@ inline constexpr uint32_t kFlagNeedsReply = 1 << 3;
 
 inline constexpr uint64_t kFeatureSegmentSize = 1 << 1;
 inline constexpr uint64_t kFeatureSegmentCount = 1 << 2;
+inline constexpr uint64_t kFeatureReadOnly = 1 << 5;
 inline constexpr uint64_t kFeatureBlockSize = 1 << 6;
 inline constexpr uint64_t kFeatureTopology = 1 << 10;
 inline constexpr uint64_t kFeatureMultipleQueues = 1 << 12;

@@ -77,6 +77,7 @@ absl::Status HypervisorPolicy::restrict_request(proto::VolumeUpdate& request,
     return make_denial("change a volume's size or limits");
   }
   if (request.has_spreads_over_zones()) return make_denial("change a volume's zones");
+  if (request.rollback_snapshot_id() != 0) return make_denial("roll back a volume");
   return restrict_request(static_cast<google::protobuf::Message&>(request), record);
 }
 

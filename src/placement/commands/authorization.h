@@ -84,6 +84,8 @@ void authorize_command(Context context, const PeerIdentity& caller, const rpc::R
   if constexpr (std::is_same_v<Request, proto::CreateVolumeRequest>) {
     const absl::Status status = policy.check_creation(request);
     status.ok() ? done(std::move(request)) : done(status);
+  } else if constexpr (std::is_same_v<Request, proto::CreateSnapshotsRequest>) {
+    done(std::move(request));  // The command applies its limits to each volume.
   } else if constexpr (requires { request.name(); }) {
     const VersionedVolume* cached = context.catalog.find_volume(request.name());
     if (method.id == rpc::kMigrateVolume.id && cached != nullptr &&

@@ -40,7 +40,9 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
   }
 
  private:
-  bool is_deletion() const { return kind_ != ChangeKind::kSettings; }
+  bool is_deletion() const {
+    return kind_ == ChangeKind::kDeletion || kind_ == ChangeKind::kForcedDeletion;
+  }
 
   void request_confirmation(const proto::Member& member, StatusCallback done) {
     proto::InspectReplicaRequest request;
@@ -136,6 +138,7 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
 
   // A recovery that proves the record has then surveyed a member with the deletion.
   bool has_quorum() const {
+    if (kind_ == ChangeKind::kSnapshots) return std::ssize(confirmed_hosts_) >= kCopyCount;
     return kind_ == ChangeKind::kForcedDeletion ||
            (std::ssize(confirmed_hosts_) >= kMinHostCount &&
             (!is_deletion() || std::ssize(unconfirmed_members_) < kCopyCount));

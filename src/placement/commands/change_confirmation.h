@@ -8,6 +8,7 @@ namespace remora::placement {
 
 enum class ChangeKind : uint8_t {
   kSettings,
+  kSnapshots,  // Needs three hosts, as a write does.
   kDeletion,
   kForcedDeletion,  // Waits only for the hosts that answer.
 };

@@ -174,6 +174,12 @@ absl::Status check_attach(const proto::AttachVolumeRequest& request, const HostV
   REMORA_RETURN_IF_ERROR(check_volume_id(record, request.volume_id()));
   REMORA_RETURN_IF_ERROR(check_maintenance(host, record, /*is_abort=*/false));
   if (!record.is_importing() || request.transfer_id() != 0) return absl::OkStatus();
+  if (record.rollback_snapshot_id() != 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("the rollback of volume '{}' has not finished; if it was killed, detach the "
+                    "volume and repeat it",
+                    request.name()));
+  }
   return absl::FailedPreconditionError(fmt::format(
       "the import of volume '{}' has not finished; if it was killed, detach and delete the volume",
       request.name()));

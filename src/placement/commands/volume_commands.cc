@@ -6,6 +6,7 @@
 #include "metadata/names.h"
 #include "metadata/read_transaction.h"
 #include "metadata/serials.h"
+#include "metadata/snapshots.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
 #include "placement/commands/attachment_commands.h"
@@ -197,6 +198,10 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
               "volume '{}' is attached to host '{}'; detach it first, or pass --force if "
               "its takeover cannot finish",
               record.name(), record.attachment().host())));
+        }
+        for (const proto::Snapshot& snapshot : record.snapshots()) {
+          const absl::Status status = metadata::check_snapshot_is_detached(record, snapshot);
+          if (!status.ok() && !deletion.is_forced) return done(status);
         }
         if (deletion.attempt_count++ == kMaxDeletionAttempts) {
           return done(absl::AbortedError(

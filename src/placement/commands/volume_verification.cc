@@ -6,8 +6,10 @@
 #include <memory>
 #include <vector>
 
+#include "metadata/snapshots.h"
 #include "placement/commands/slice_comparison.h"
 #include "placement/state/continuation.h"
+#include "proto/conversions.h"
 
 namespace remora::placement {
 namespace {
@@ -27,6 +29,11 @@ class Verification : public std::enable_shared_from_this<Verification> {
     for (const proto::Member& member : record_.members()) {
       if (member.role() == proto::ROLE_FULL) members_.push_back(&member);
     }
+    for (Sequence previous; const proto::Snapshot& snapshot : record_.snapshots()) {
+      const Sequence sequence(snapshot.sequence());
+      if (sequence > previous && snapshot.deletion_id() == 0)
+        views_.push_back({&snapshot, std::exchange(previous, sequence)});
+    }
   }
 
   void start() {
@@ -36,11 +43,18 @@ class Verification : public std::enable_shared_from_this<Verification> {
   }
 
  private:
+  // The current blocks, or those of a snapshot that the previous one lacks.
+  struct View {
+    const proto::Snapshot* snapshot = nullptr;
+    Sequence previous_sequence;
+    std::set<const proto::Member*> lacking_members{};  // A deletion may explain them.
+  };
   // A position in one range. Members end their slices at different blocks, so each keeps its slice
   // until the position reaches that slice's end.
   struct Cursor {
     BlockIndex block;
     BlockIndex end_block;
+    View* view = nullptr;
     std::map<ReplicaId, Slice> slices;
   };
 
@@ -70,6 +84,11 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
   bool claim_range(Cursor& cursor) {
     const uint64_t chunk_count = get_chunk_count(record_.size_bytes());
+    if (next_chunk_ == ChunkIndex(chunk_count) && view_index_ + 1 < views_.size()) {
+      ++view_index_;
+      next_chunk_ = ChunkIndex();
+    }
+    cursor.view = &views_[view_index_];
     cursor.block = get_first_block(next_chunk_);
     next_chunk_ = std::min(next_chunk_ + divide_rounding_up(chunk_count, kRangeCount),
                            ChunkIndex(chunk_count));
@@ -87,6 +106,11 @@ class Verification : public std::enable_shared_from_this<Verification> {
     request.set_end_block(cursor.end_block.value());
     request.set_chunk_count(get_chunk_count(record_.size_bytes()));
     request.set_omit_data(true);
+    if (cursor.view->snapshot != nullptr) {
+      request.set_snapshot(cursor.view->snapshot->sequence());
+      *request.mutable_known_versions() =
+          encode_intervals(SequenceSet(Sequence(1), cursor.view->previous_sequence + 1));
+    }
     context_.monitor.call_host(
         member.host(), rpc::kFill, request, kSliceTimeout,
         [this, &cursor, &member, is_retry, done = std::move(done)](auto response) mutable {
@@ -105,6 +129,10 @@ class Verification : public std::enable_shared_from_this<Verification> {
     // Hosts create the replicas during the first attachment.
     if (absl::IsNotFound(response.status()) && record_.opened_epoch() == 0) {
       response.emplace().set_end_block(cursor.end_block.value());
+    }
+    if (absl::IsOutOfRange(response.status()) && cursor.view->snapshot != nullptr) {
+      cursor.view->lacking_members.insert(&member);
+      return;
     }
     absl::StatusOr<Slice> slice =
         response.ok() ? decode_slice(member.host(), *response, cursor.block, cursor.end_block)
@@ -138,6 +166,18 @@ class Verification : public std::enable_shared_from_this<Verification> {
                   [&](const auto& entry) { return entry.second.get_end_block() == end_block; });
   }
 
+  void report_missing_snapshots(const proto::VolumeRecord& current) {
+    for (const proto::Member* member : members_) {
+      const auto view = std::ranges::find_if(views_, [&](const View& other) {
+        return other.lacking_members.contains(member) &&
+               metadata::find_snapshot(current, other.snapshot->id()) != nullptr;
+      });
+      if (view == views_.end()) continue;
+      result_.add_problems(
+          fmt::format("the copy on {} lacks snapshot {}", member->host(), view->snapshot->name()));
+    }
+  }
+
   void finish() {
     context_.catalog.read_volume(VolumeId(record_.id()), [self = shared_from_this()](auto volume) {
       if (!volume.ok()) return self->done_(volume.status());
@@ -149,6 +189,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
           self->result_.add_problems(self->errors_.at(id));
         }
       }
+      self->report_missing_snapshots(volume->record);
       self->done_(std::move(self->result_));
     });
   }
@@ -158,6 +199,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
   proto::VolumeRecord record_;
   ResultCallback<proto::VerifyVolumeResponse> done_;
   std::vector<const proto::Member*> members_;
+  std::vector<View> views_{View()};
+  size_t view_index_ = 0;
   std::array<Cursor, kParallelRangeCount> cursors_;
   ChunkIndex next_chunk_;                    // The first one that no cursor has claimed.
   std::map<ReplicaId, std::string> errors_;  // The first of each member, which is not read again.

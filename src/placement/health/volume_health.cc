@@ -123,7 +123,42 @@ proto::ChunkMap map_local_chunks(const proto::VolumeStatus& status,
   return map;
 }
 
+// Of snapshots with the same sequence, the oldest gets the retained bytes.
+void add_snapshots(const proto::VolumeRecord& record, const Inspections& inspections,
+                   proto::VolumeStatus& status) {
+  const proto::InspectReplicaResponse* source = nullptr;
+  for (const auto& [id, inspection] : inspections) {
+    const uint64_t covered_through = inspection.report().covered_through();
+    if (source == nullptr ? covered_through >= record.snapshot_stamp()
+                          : covered_through > source->report().covered_through())
+      source = &inspection;
+  }
+  google::protobuf::Map<uint64_t, uint64_t> retained_bytes;
+  if (source != nullptr) {
+    status.set_retained_bytes(source->retained_bytes());
+    retained_bytes = source->snapshot_retained_bytes();
+  }
+  for (const proto::Snapshot& snapshot : record.snapshots()) {
+    proto::SnapshotStatus& entry = *status.add_snapshots() = describe_snapshot(record, snapshot);
+    if (source != nullptr)
+      entry.set_retained_bytes(std::exchange(retained_bytes[snapshot.sequence()], 0));
+  }
+}
+
 }  // namespace
+
+proto::SnapshotStatus describe_snapshot(const proto::VolumeRecord& record,
+                                        const proto::Snapshot& snapshot) {
+  proto::SnapshotStatus status;
+  status.set_volume(record.name());
+  status.set_name(snapshot.name());
+  status.set_id(snapshot.id());
+  status.set_size_bytes(snapshot.size_bytes());
+  status.set_unix_time_us(snapshot.unix_time_us());
+  *status.mutable_attached_hosts() = snapshot.attached_hosts();
+  status.set_is_deleting(snapshot.deletion_id() != 0);
+  return status;
+}
 
 Sequence find_commit_point(const proto::VolumeRecord& record, const Inspections& inspections) {
   uint64_t commit_point = record.last_end();
@@ -152,6 +187,7 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
 
   const ChunkSet allocated_chunks = convert_to_intervals(data_chunks);
   proto::VolumeStatus status = describe_record(record);
+  add_snapshots(record, inspections, status);
   // Three silent members may hold committed writes that no answer mentions.
   const bool is_end_known =
       record.opened_epoch() == 0 || record.members_size() - std::ssize(holdings) < kCopyCount;

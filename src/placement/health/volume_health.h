@@ -17,6 +17,10 @@ using Inspections = std::map<ReplicaId, proto::InspectReplicaResponse>;
 // Returns the highest sequence that the record or any member knows to be committed.
 Sequence find_commit_point(const proto::VolumeRecord& record, const Inspections& inspections);
 
+// Omits what only the members or other records know.
+proto::SnapshotStatus describe_snapshot(const proto::VolumeRecord& record,
+                                        const proto::Snapshot& snapshot);
+
 // Counts copies of the sequences [1, commit_point]. In each chunk that is not damaged, a member
 // holds its coverage and its tail. The work grows with the number of runs of chunks, not with the
 // volume's size. Leaves `wait_reason` empty. Fails if an answer is malformed.

@@ -97,6 +97,7 @@ void Attachment::request_handover(const proto::HostMigrationRequest& command) {
 
 void Attachment::reconcile(const metadata::VersionedVolume& volume) {
   dispatch_event(RecordRead{volume});
+  if (owner_) owner_->adopt_snapshots(volume);
 }
 
 void Attachment::handle_volume_deletion() { dispatch_event(VolumeDeleted{}); }

@@ -219,6 +219,9 @@ void Member::store_settings(const proto::VolumeRecord& record, Revision revision
     return stored.size_bytes() >= record.size_bytes() &&
            stored.limits_version() >= record.limits_version() &&
            stored.limits().SerializeAsString() == record.limits().SerializeAsString() &&
+           std::ranges::equal(stored.snapshots(), record.snapshots(), {},
+                              &proto::Snapshot::SerializeAsString,
+                              &proto::Snapshot::SerializeAsString) &&
            stored.is_importing() == record.is_importing();
   };
   if (!has_settings()) {
@@ -328,6 +331,7 @@ void Member::handle_inspect(rpc::Responder responder) {
   response.set_data_chunks(replica_.get_data_chunks().encode());
   response.set_has_live_owner(context_.host.loop.get_time() < last_heartbeat_time_ + kOwnerSilence);
   response.set_live_bytes(replica_.estimate_live_bytes());
+  response.set_retained_bytes(replica_.estimate_retained_bytes());
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
   const proto::VersionedRecord stored = load_record(replica_);
@@ -351,7 +355,8 @@ ReplicaReport Member::make_report() const {
           .needs_hot_chunks = fill_target_.needs_hot_chunks(),
           .boot_count = context_.host.boot_count,
           .direct_successor = direct_successor_,
-          .append_window_bytes = context_.store.get_usage().append_window_bytes};
+          .append_window_bytes = context_.store.get_usage().append_window_bytes,
+          .last_snapshot = replica_.get_snapshots().get_last_snapshot()};
 }
 
 template <class Message>

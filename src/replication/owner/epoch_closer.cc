@@ -332,6 +332,7 @@ void EpochCloser::finish_handover(Instant deadline) {
   *response.mutable_record() = writer_.get_volume().record;
   if (is_release_direct_) *response.mutable_direct_successor() = released_successor_;
   response.set_record_revision(writer_.get_volume().revision);
+  response.set_snapshot_stamp(stream_.get_snapshot_stamp().value());
   response.set_release_sequence(release_->sequence.value());
   response.set_may_lower_quorum(listener_.may_lower_quorum());
   for (const auto& link : links_) {

@@ -116,6 +116,7 @@ void Owner::open_epoch() {
   }
   REMORA_CHECK_EQ(stream_.get_commit_point(), stream_.get_last_sequence());
   closer_.adopt_preparation();
+  stream_.raise_snapshot_stamp(Sequence(record_.snapshot_stamp()));
   stream_.publish_commits();
   heartbeats_.start_round();
   set_phase(Phase::kOpening);
@@ -161,6 +162,7 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
     if (MemberLink* link = links_.find_link(ReplicaId(id))) link->is_suspended = true;
   }
   stream_.start(epoch, release_sequence);
+  stream_.raise_snapshot_stamp(Sequence(release.snapshot_stamp()));
   stream_.publish_commits();
   // The first writes follow the first heartbeat without waiting for its reply.
   for (const auto& link : links_) stream_.start_link(*link);
@@ -196,7 +198,8 @@ void Owner::handle_record_change() {
   if (writer_.is_superseded()) {
     end_epoch(absl::AbortedError(fmt::format("epoch {} has begun", stored.epoch())));
   } else if (phase_ != Phase::kClaiming && Epoch(stored.epoch()) == get_epoch() &&
-             stored.swap_token() != record_.swap_token()) {
+             (stored.swap_token() != record_.swap_token() ||
+              stored.snapshots_version() != record_.snapshots_version())) {
     adopt_record();
   }
 }
@@ -271,6 +274,7 @@ void Owner::handle_commit(Instant issue_time) {
   if (is_serving()) host_.record_commit(issue_time);
   record_end_if_finished();
   if (is_serving() || phase_ == Phase::kReleasing) listener_.handle_write_progress();
+  cutter_.handle_commit();
   closer_.advance();
 }
 
@@ -288,6 +292,7 @@ void Owner::handle_report() {
   }
   heartbeat_barrier_.notify_waiters();
   if (!is_serving()) return;
+  cutter_.handle_report();
   reads_->retry_waiting_reads();
   listener_.handle_write_progress();
   if (is_serving()) closer_.retry_waiting_release();

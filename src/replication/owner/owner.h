@@ -8,6 +8,7 @@
 #include "replication/owner/member_exclusion.h"
 #include "replication/owner/membership.h"
 #include "replication/owner/read_router.h"
+#include "replication/owner/stream_cutter.h"
 #include "replication/owner/takeover.h"
 #include "replication/record/record_changes.h"
 
@@ -67,6 +68,7 @@ class Owner final : public BlockReader,
     stream_.set_commit_observer(std::move(observer));
   }
   EpochCloser& get_closer() { return closer_; }
+  StreamCutter& get_cutter() { return cutter_; }
 
   // Starts a round of heartbeats before the periodic one, because a failed member may have
   // returned.
@@ -82,6 +84,8 @@ class Owner final : public BlockReader,
                        StatusCallback done) {
     writer_.submit_command_change(command, std::move(change), std::move(done));
   }
+  // Adopts a record whose snapshots the placement service has changed, and ignores any other.
+  void adopt_snapshots(const metadata::VersionedVolume& volume) { writer_.adopt_snapshots(volume); }
   // Runs `done` once the record shows this epoch, or never will.
   void await_record(StatusCallback done);
 
@@ -144,6 +148,7 @@ class Owner final : public BlockReader,
   Membership membership_;
   MemberExclusion exclusion_;
   EpochCloser closer_;
+  StreamCutter cutter_{host_.loop, writer_, links_, stream_, heartbeats_};
   std::optional<Takeover> takeover_;
 
   int idle_round_count_ = 0;

@@ -31,6 +31,21 @@ void RecordWriter::await_changes(StatusCallback done) {
   submit_change([](proto::VolumeRecord&) { return absl::OkStatus(); }, std::move(done));
 }
 
+void RecordWriter::adopt_snapshots(const metadata::VersionedVolume& volume) {
+  if (volume.record.snapshots_version() <= volume_.record.snapshots_version()) return;
+  submit_change(
+      [this, volume](proto::VolumeRecord& record) {
+        if (volume.revision > volume_.revision && volume.record.epoch() == record.epoch() &&
+            volume.record.swap_token() == record.swap_token() &&
+            !volume.record.has_missing_proof()) {
+          volume_ = volume;
+          record = volume.record;
+        }
+        return absl::OkStatus();
+      },
+      [](const absl::Status&) {});
+}
+
 // Under an alarm etcd answers reads, but refuses a put even if its condition fails.
 void RecordWriter::probe_etcd(StatusCallback done) {
   const std::string key = metadata::get_volume_key(VolumeId(volume_.record.id()));

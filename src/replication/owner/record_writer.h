@@ -12,8 +12,9 @@ namespace remora {
 //
 // A swap without an answer is resent, or cancelled once it has expired, until the record shows its
 // outcome. So no swap of an idle writer can still be applied, and its record is etcd's unless a
-// later epoch has begun. After a conflict the change is applied again to the record that won,
-// unless that is in another epoch than the required one.
+// later epoch has begun, or the placement service has changed its snapshots. After a conflict the
+// change is applied again to the record that won, unless that is in another epoch than the required
+// one.
 class RecordWriter {
  public:
   // Edits the latest known record. An error abandons the change; an unchanged record needs no swap.
@@ -42,6 +43,8 @@ class RecordWriter {
   void submit_command_change(const CommandContext& command, Change change, StatusCallback done);
   // Runs `done` once the changes that were submitted so far have finished.
   void await_changes(StatusCallback done);
+  // After the submitted changes, takes `volume` as the record if only its snapshots are newer.
+  void adopt_snapshots(const metadata::VersionedVolume& volume);
   // Succeeds if etcd accepts writes and has the record. Changes nothing, and is not resent.
   void probe_etcd(StatusCallback done);
   bool is_idle() const { return requests_.empty(); }

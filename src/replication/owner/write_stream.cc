@@ -58,6 +58,7 @@ bool WriteStream::has_capacity() {
 Sequence WriteStream::append_new(RecordHeader header, Buffer data) {
   header.epoch = epoch_;
   header.sequence = get_last_sequence() + 1;
+  header.set_snapshot_stamp(snapshot_stamp_);
   RecordDescriptor record{header};
   for (uint32_t index = 0; index < header.get_data_block_count(); ++index) {
     record.checksums[index] =
@@ -210,7 +211,7 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
 
 void WriteStream::advance_commit_point() {
   std::optional<Instant> issue_time;
-  while (commit_point_ < get_last_sequence() &&
+  while (commit_point_ < std::min(get_last_sequence(), commit_limit_) &&
          links_.has_quorum(get_entry(commit_point_ + 1).acknowledged)) {
     const Entry& entry = get_entry(++commit_point_);
     uncommitted_bytes_ -= get_cost_bytes(entry.record.header);

@@ -34,6 +34,15 @@ class WriteStream {
   void publish_commits() { is_publishing_commits_ = true; }
   void set_commit_observer(CommitObserver observer) { commit_observer_ = std::move(observer); }
 
+  // The stamp (record.h) of the records from now on. `stamp` is at most the last sequence.
+  void raise_snapshot_stamp(Sequence stamp) { snapshot_stamp_ = std::max(snapshot_stamp_, stamp); }
+  Sequence get_snapshot_stamp() const { return snapshot_stamp_; }
+  // Later records are sent, but do not commit. kEndOfStream removes the limit.
+  void set_commit_limit(Sequence limit) {
+    commit_limit_ = limit;
+    advance_commit_point();
+  }
+
   Epoch get_epoch() const { return epoch_; }
   Sequence get_commit_point() const { return commit_point_; }
   Sequence get_last_sequence() const { return first_sequence_ + entries_.size() - 1; }
@@ -95,6 +104,8 @@ class WriteStream {
   Epoch epoch_;
   bool is_publishing_commits_ = false;
   Sequence commit_point_;
+  Sequence commit_limit_ = kEndOfStream;
+  Sequence snapshot_stamp_;
 
   // The uncommitted records, after the committed ones that a slow member has yet to be sent.
   RingBuffer<Entry> entries_;

@@ -1,7 +1,5 @@
 #include "replication/protocol/block_runs.h"
 
-#include "replication/protocol/wire.h"
-
 namespace remora {
 
 void append_run(google::protobuf::RepeatedPtrField<proto::BlockRun>& runs, const BlockRun& run) {
@@ -27,6 +25,22 @@ absl::StatusOr<BlockRun> decode_run(const proto::BlockRun& message, BlockIndex f
         fmt::format("the run at first_block={} is malformed", run.first_block));
   }
   return run;
+}
+
+std::vector<BlockExtent> make_extents(BlockIndex first_block, const BlockListing& listing) {
+  std::vector<BlockExtent> extents;
+  const auto extend_to = [&](BlockIndex end_block, bool is_hole) {
+    if (end_block == first_block) return;
+    if (extents.empty() || (extents.back().is_hole != 0) != is_hole)
+      extents.push_back({0, is_hole});
+    extents.back().block_count += end_block - std::exchange(first_block, end_block);
+  };
+  for (const BlockRun& run : listing.runs) {
+    extend_to(run.first_block, true);
+    extend_to(run.first_block + run.block_count, run.is_zero);
+  }
+  extend_to(listing.end_block, true);
+  return extents;
 }
 
 proto::SnapshotSet encode_snapshot_set(const SnapshotSet& snapshots) {

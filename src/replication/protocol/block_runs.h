@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include "proto/peer.pb.h"
+#include "replication/protocol/wire.h"
 #include "store/contract/store.h"
 
 namespace remora {
@@ -13,6 +14,9 @@ void append_run(google::protobuf::RepeatedPtrField<proto::BlockRun>& runs, const
 // Fails unless the run is non-empty, inside [first_block, end_block), and has a valid version.
 absl::StatusOr<BlockRun> decode_run(const proto::BlockRun& message, BlockIndex first_block,
                                     BlockIndex end_block);
+
+// Describes the blocks from `first_block` to the end of `listing`.
+std::vector<BlockExtent> make_extents(BlockIndex first_block, const BlockListing& listing);
 
 proto::SnapshotSet encode_snapshot_set(const SnapshotSet& snapshots);
 SnapshotSet decode_snapshot_set(const proto::SnapshotSet& message);

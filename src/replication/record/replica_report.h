@@ -24,6 +24,7 @@ struct ReplicaReport {
   uint64_t boot_count = 0;
   proto::Successor direct_successor{};        // Has no reserved epoch if there is none.
   uint64_t append_window_bytes = UINT64_MAX;  // See StoreUsage.
+  Sequence last_snapshot{};
 
   static absl::StatusOr<ReplicaReport> decode(const proto::ReplicaReport& message);
   proto::ReplicaReport encode() const;

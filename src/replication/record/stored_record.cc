@@ -37,6 +37,28 @@ bool lacks_membership_change(const proto::VolumeRecord& record, const proto::Vol
              metadata::get_generation(Epoch(stored.epoch()));
 }
 
+// Until etcd shows a handover, its successor's record lacks the changes to the snapshots that the
+// source had not read.
+void keep_source_snapshots(const proto::VersionedRecord& older, proto::VersionedRecord& merged) {
+  const proto::VolumeRecord& source = older.record();
+  if (source.snapshots_version() <= merged.record().snapshots_version() ||
+      older.revision() <= merged.revision() || !does_claim_follow(source, merged.record())) {
+    return;
+  }
+  proto::VolumeRecord& record = *merged.mutable_record();
+  *record.mutable_snapshots() = source.snapshots();
+  record.set_snapshots_version(source.snapshots_version());
+  record.set_snapshots_decided_through(source.snapshots_decided_through());
+  record.set_snapshot_stamp(source.snapshot_stamp());
+}
+
+SnapshotSet make_snapshot_set(const proto::VolumeRecord& record) {
+  std::vector<Sequence> sequences;
+  for (const proto::Snapshot& snapshot : record.snapshots())
+    sequences.emplace_back(snapshot.sequence());
+  return {std::move(sequences), Sequence(record.snapshots_decided_through())};
+}
+
 // Returns whether `stored` has changed.
 bool raise_commit_epoch(proto::VersionedRecord& stored, Epoch epoch) {
   if (!stored.has_record() ||
@@ -107,6 +129,7 @@ proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
   if (older.direct_successor().reserved_epoch() > merged.record().opened_epoch()) {
     *merged.mutable_direct_successor() = older.direct_successor();
   }
+  keep_source_snapshots(older, merged);
   keep_latest_claim(older.record(), merged);
   keep_latest_claim(older.claim(), merged);
   merged.set_commit_epoch(stored.commit_epoch());
@@ -121,7 +144,9 @@ void store_record(Replica& replica, const proto::VersionedRecord& copy) {
     return;
   }
   replica.grow(get_chunk_count(copy.record().size_bytes()));
-  const std::string label = merge_records(stored, copy).SerializeAsString();
+  const proto::VersionedRecord merged = merge_records(stored, copy);
+  replica.merge_snapshots(make_snapshot_set(merged.record()));
+  const std::string label = merged.SerializeAsString();
   if (!label.empty() && label != replica.get_label()) replica.set_label(label);
 }
 

@@ -28,9 +28,9 @@ proto::VersionedRecord load_record(const Replica& replica);
 // copy without one has reached its epoch.
 proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
                                      const proto::VersionedRecord& copy);
-// Merges `copy` into the label, and grows the replica to the record's size. Ignores a record with
-// `missing_proof`, which may be older than the stored one whatever its revision, and one that has
-// lost writes of the replica.
+// Merges `copy` into the label, and applies the record's size and snapshots to the replica. Ignores
+// a record with `missing_proof`, which may be older than the stored one whatever its revision, and
+// one that has lost writes of the replica.
 void store_record(Replica& replica, const proto::VersionedRecord& copy);
 void store_record(Replica& replica, const proto::VolumeRecord& record, int64_t revision);
 // Call before applying a commit point of `epoch`, so that has_lost_writes() can attribute it.

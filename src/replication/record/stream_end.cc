@@ -22,7 +22,8 @@ const proto::Successor* find_successor(const proto::VolumeRecord& record,
 StreamEnd find_stream_end(const proto::VolumeRecord& record,
                           std::span<const ReplicaReport* const> reports) {
   const Epoch opened_epoch(record.opened_epoch());
-  StreamEnd end{.committed = Sequence(std::max(record.last_end(), record.committed_sequence()))};
+  StreamEnd end{.committed = Sequence(std::max(
+                    {record.last_end(), record.committed_sequence(), record.snapshot_stamp()}))};
   Release release;
   for (const ReplicaReport* report : reports) {
     end.committed = std::max({end.committed, report->commit_point, report->highest_sequence});

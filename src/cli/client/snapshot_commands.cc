@@ -1,0 +1,180 @@
+#include "cli/client/snapshot_commands.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include "cli/client/progress_bar.h"
+#include "config/sizes.h"
+#include "metadata/snapshots.h"
+
+namespace remora::cli {
+namespace {
+
+proto::SnapshotRequest make_request(const proto::SnapshotName& snapshot, const std::string& host) {
+  proto::SnapshotRequest request;
+  request.set_name(snapshot.volume());
+  request.set_snapshot(snapshot.name());
+  request.set_host(host);
+  return request;
+}
+
+Output describe_snapshots(const SnapshotStatuses& snapshots) {
+  Output output{.text = format_snapshots(snapshots)};
+  output.json["snapshots"] = make_snapshots_json(snapshots);
+  return output;
+}
+
+Output describe_completion(const proto::SnapshotName& snapshot, std::string_view action) {
+  return {{{"volume", snapshot.volume()}, {"name", snapshot.name()}},
+          fmt::format("{} snapshot {}@{}.\n", action, snapshot.volume(), snapshot.name())};
+}
+
+absl::Status check_rollback(const proto::VolumeStatus& volume, const std::string& snapshot_name) {
+  if (std::ranges::count(volume.snapshots(), snapshot_name, &proto::SnapshotStatus::name) == 0)
+    return metadata::make_unknown_snapshot_error(volume.name(), snapshot_name);
+  if (volume.owner().empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("volume '{}' is attached to host '{}'; detach it before a rollback",
+                  volume.name(), volume.owner()));
+}
+
+// Tries each host with a copy, because one in maintenance refuses the attachment.
+absl::Status attach_for_rollback(PlacementClient& client, const proto::VolumeStatus& volume,
+                                 uint64_t transfer_id) {
+  absl::Status status = absl::FailedPreconditionError(
+      fmt::format("no host with a copy of volume '{}' is reachable", volume.name()));
+  for (const auto& member : volume.members()) {
+    if (member.role() != proto::ROLE_FULL || !member.is_reachable()) continue;
+    proto::AttachVolumeRequest request;
+    request.set_name(volume.name());
+    request.set_host(member.host());
+    request.set_volume_id(volume.volume_id());
+    request.set_transfer_id(transfer_id);
+    status = client.call_without_late_resend(rpc::kAttachVolume, request).status();
+    if (!absl::IsFailedPrecondition(status)) break;
+  }
+  return status;
+}
+
+}  // namespace
+
+Json make_snapshots_json(const SnapshotStatuses& snapshots) {
+  Json list = Json::array();
+  for (const proto::SnapshotStatus& snapshot : snapshots) {
+    list.push_back({{"volume", snapshot.volume()},
+                    {"name", snapshot.name()},
+                    {"size_bytes", snapshot.size_bytes()},
+                    {"retained_bytes",
+                     snapshot.has_retained_bytes() ? Json(snapshot.retained_bytes()) : Json()},
+                    {"clone_count", snapshot.clone_count()},
+                    {"unix_time_us", snapshot.unix_time_us()},
+                    {"attached_hosts", snapshot.attached_hosts()},
+                    {"is_deleting", snapshot.is_deleting()}});
+  }
+  return list;
+}
+
+std::string format_snapshots(const SnapshotStatuses& snapshots) {
+  Table rows{{"SNAPSHOT", "CREATED (UTC)", "SIZE", "RETAINED", "CLONES", "ATTACHED TO"}};
+  for (const proto::SnapshotStatus& snapshot : snapshots) {
+    rows.push_back(
+        {metadata::format_snapshot_name(snapshot.volume(), snapshot.name()) +
+             (snapshot.is_deleting() ? " (deleting)" : ""),
+         absl::FormatTime("%F %T", absl::FromUnixMicros(snapshot.unix_time_us()),
+                          absl::UTCTimeZone()),
+         format_size(snapshot.size_bytes()),
+         snapshot.has_retained_bytes() ? format_size(snapshot.retained_bytes()) : "unknown",
+         std::to_string(snapshot.clone_count()), absl::StrJoin(snapshot.attached_hosts(), ",")});
+  }
+  return format_table(rows);
+}
+
+CommandResult create_snapshots(PlacementClient& client, const SnapshotArguments& arguments) {
+  proto::CreateSnapshotsRequest request;
+  request.set_request_id(client.draw_id());
+  for (const std::string& name : arguments.names) {
+    REMORA_ASSIGN_OR_RETURN(*request.add_snapshots(), metadata::parse_snapshot_name(name));
+  }
+  REMORA_ASSIGN_OR_RETURN(const auto list,
+                          client.call_without_late_resend(rpc::kCreateSnapshots, request));
+  return describe_snapshots(list.snapshots());
+}
+
+CommandResult list_snapshots(PlacementClient& client, const SnapshotArguments& arguments) {
+  proto::ListSnapshotsRequest request;
+  request.set_name(arguments.volume);
+  SnapshotStatuses snapshots;
+  do {
+    REMORA_ASSIGN_OR_RETURN(const auto page, client.call_idempotent(rpc::kListSnapshots, request));
+    snapshots.MergeFrom(page.snapshots());
+    request.set_start_after(page.next_start_after());
+  } while (!request.start_after().empty());
+  return describe_snapshots(snapshots);
+}
+
+CommandResult delete_snapshot(PlacementClient& client, const SnapshotArguments& arguments) {
+  REMORA_RETURN_IF_ERROR(
+      client.call_once(rpc::kDeleteSnapshot, make_request(arguments.snapshot, "")).status());
+  return describe_completion(arguments.snapshot, "Deleted");
+}
+
+CommandResult attach_snapshot(PlacementClient& client, const SnapshotArguments& arguments) {
+  const auto request = make_request(arguments.snapshot, arguments.host);
+  REMORA_ASSIGN_OR_RETURN(const auto info,
+                          client.call_without_late_resend(rpc::kAttachSnapshot, request));
+  if (info.nbd_uri().empty()) {
+    return absl::AbortedError(fmt::format(
+        "host '{}' has not opened the snapshot's sockets; see its log", arguments.host));
+  }
+  Output output = describe_completion(arguments.snapshot, "Attached");
+  output.json.update({{"host", arguments.host},
+                      {"nbd_uri", info.nbd_uri()},
+                      {"vhost_user_socket", info.vhost_user_socket()}});
+  output.text += format_table(
+      {{"NBD URI:", info.nbd_uri()}, {"vhost-user socket:", info.vhost_user_socket()}});
+  return output;
+}
+
+CommandResult detach_snapshot(PlacementClient& client, const SnapshotArguments& arguments) {
+  const auto request = make_request(arguments.snapshot, arguments.host);
+  REMORA_RETURN_IF_ERROR(client.call_once(rpc::kDetachSnapshot, request).status());
+  return describe_completion(arguments.snapshot, "Detached");
+}
+
+absl::StatusOr<uint64_t> run_rollback(PlacementClient& client, const proto::SnapshotName& snapshot,
+                                      uint64_t transfer_id) {
+  proto::SnapshotRequest request = make_request(snapshot, "");
+  request.set_transfer_id(transfer_id);
+  ProgressBar bar("Rolling back");
+  for (;; request.set_is_repeated(true)) {
+    REMORA_ASSIGN_OR_RETURN(const auto progress,
+                            client.call_idempotent(rpc::kRollBackVolume, request));
+    if (progress.is_finished()) return progress.rewritten_bytes();
+    bar.set_fraction(static_cast<double>(progress.scanned_bytes()) /
+                     static_cast<double>(progress.size_bytes()));
+  }
+}
+
+CommandResult roll_back_volume(PlacementClient& client, const SnapshotArguments& arguments) {
+  proto::NamedVolumeRequest query;
+  query.set_name(arguments.snapshot.volume());
+  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_idempotent(rpc::kShowVolume, query));
+  REMORA_RETURN_IF_ERROR(check_rollback(volume, arguments.snapshot.name()));
+  const uint64_t transfer_id = client.draw_id();
+  const absl::Status attach_status = attach_for_rollback(client, volume, transfer_id);
+  const absl::StatusOr<uint64_t> rewritten_bytes =
+      attach_status.ok() ? run_rollback(client, arguments.snapshot, transfer_id) : attach_status;
+  // The attachment may exist even if the attach has failed.
+  proto::DetachVolumeRequest detach;
+  detach.set_name(volume.name());
+  detach.set_transfer_id(transfer_id);
+  const absl::Status detach_status = client.call_idempotent(rpc::kDetachVolume, detach).status();
+  REMORA_RETURN_IF_ERROR(rewritten_bytes.status());
+  REMORA_RETURN_IF_ERROR(detach_status);
+  Output output = describe_completion(arguments.snapshot, "Rolled back to");
+  output.json["rewritten_bytes"] = *rewritten_bytes;
+  return output;
+}
+
+}  // namespace remora::cli

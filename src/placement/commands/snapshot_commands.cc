@@ -1,0 +1,219 @@
+#include "placement/commands/snapshot_commands.h"
+
+#include "base/status_macros.h"
+#include "metadata/snapshots.h"
+#include "metadata/unproven_records.h"
+#include "placement/commands/change_confirmation.h"
+#include "placement/commands/snapshot_creation.h"
+#include "placement/commands/volume_inspection.h"
+#include "placement/commands/volume_update.h"
+#include "placement/state/continuation.h"
+
+namespace remora::placement {
+namespace {
+
+// A page inspects this many volumes, and skips this many without snapshots.
+constexpr size_t kMaxPageVolumeCount = 16;
+constexpr int kMaxPageScanCount = 10'000;
+constexpr Duration kHostTimeout = 5s;
+
+}  // namespace
+
+void SnapshotCommands::create_snapshots(const proto::CreateSnapshotsRequest& request,
+                                        const CommandLimits& limits, ListCallback done) {
+  placement::create_snapshots(context_, lifetime_, request, limits, std::move(done));
+}
+
+void SnapshotCommands::list_snapshots(const proto::ListSnapshotsRequest& request,
+                                      ListCallback done) {
+  const auto volumes =
+      std::make_shared<std::map<std::string, absl::StatusOr<proto::VolumeStatus>>>();
+  proto::SnapshotList list;
+  if (request.name().empty()) {
+    const auto& index = context_.catalog.get_volumes_by_name();
+    int scan_count = 0;
+    for (auto entry = index.upper_bound(request.start_after());
+         entry != index.end() && list.next_start_after().empty(); ++entry) {
+      if (!context_.catalog.find_volume(entry->second)->record.snapshots().empty())
+        volumes->try_emplace(entry->first);
+      if (++scan_count == kMaxPageScanCount || volumes->size() == kMaxPageVolumeCount)
+        list.set_next_start_after(entry->first);
+    }
+  } else {
+    volumes->try_emplace(request.name());
+  }
+  const auto inspect = [this](auto& entry, const auto& finish) {
+    inspect_volume(context_, entry.first, [&entry, finish](auto status) {
+      entry.second = std::move(status);
+      finish();
+    });
+  };
+  run_in_parallel(*volumes, inspect, [request, volumes, list, done = std::move(done)]() mutable {
+    for (const auto& [name, volume] : *volumes) {
+      if (absl::IsNotFound(volume.status()) && request.name().empty()) continue;
+      if (!volume.ok()) return done(volume.status());
+      list.mutable_snapshots()->MergeFrom(volume->snapshots());
+    }
+    done(std::move(list));
+  });
+}
+
+// The swap token stays, because the owner may still be resolving a swap of its own.
+void SnapshotCommands::change_record(const std::string& name, const CommandLimits& limits,
+                                     const Change& change, VolumeCallback done) {
+  auto swap = [=, this](const VersionedVolume& volume, VolumeCallback done) {
+    proto::VolumeRecord next = volume.record;
+    absl::Status status = metadata::check_record_is_proven(next);
+    if (status.ok()) status = change(next);
+    if (!status.ok()) return done(status);
+    if (next.SerializeAsString() == volume.record.SerializeAsString()) return done(volume);
+    if (status = limits.deadline.check(); !status.ok()) return done(status);
+    next.set_snapshots_version(next.snapshots_version() + 1);
+    context_.tokens.execute_transaction(
+        limits.deadline, metadata::make_volume_transaction(volume, &next),
+        [=, this, done = std::move(done)](const auto& /*result*/) mutable {
+          change_record(name, limits, change, report_unknown_outcome(std::move(done)));
+        });
+  };
+  read_permitted_volume(context_, name, limits, on_success(std::move(done), swap));
+}
+
+SnapshotCommands::VolumeCallback SnapshotCommands::confirm_before(VolumeCallback done) {
+  return on_success(std::move(done), [this](const VersionedVolume& volume, VolumeCallback done) {
+    confirm_change(context_, lifetime_, volume, ChangeKind::kSnapshots,
+                   [volume, done = std::move(done)](const absl::Status& status) mutable {
+                     status.ok() ? done(volume) : done(status);
+                   });
+  });
+}
+
+// Three hosts store the mark before any member drops the snapshot. So no recovery of the metadata
+// brings it back as usable.
+void SnapshotCommands::delete_snapshot(const proto::SnapshotRequest& request,
+                                       const CommandLimits& limits, EmptyCallback done) {
+  const auto marked = std::make_shared<proto::Snapshot>();
+  const auto mark = [request, marked,
+                     id = context_.draw_id()](proto::VolumeRecord& record) -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(*marked, metadata::get_snapshot(record, request.snapshot()));
+    REMORA_RETURN_IF_ERROR(metadata::check_snapshot_is_detached(record, *marked));
+    if (record.rollback_snapshot_id() == marked->id()) {
+      return absl::FailedPreconditionError(
+          fmt::format("the rollback of volume '{}' to snapshot '{}' has not finished",
+                      record.name(), marked->name()));
+    }
+    marked->set_deletion_id(id);
+    *metadata::find_mutable_snapshot(record, marked->id()) = *marked;
+    return absl::OkStatus();
+  };
+  auto remove = [this, marked, limits](const VersionedVolume& volume, EmptyCallback done) {
+    remove_snapshot(volume, *marked, limits, std::move(done));
+  };
+  change_record(request.name(), limits, mark, confirm_before(on_success(std::move(done), remove)));
+}
+
+void SnapshotCommands::remove_snapshot(const VersionedVolume& volume,
+                                       const proto::Snapshot& snapshot, const CommandLimits& limits,
+                                       EmptyCallback done) {
+  const auto remove = [snapshot](proto::VolumeRecord& record) {
+    const proto::Snapshot* current = metadata::find_snapshot(record, snapshot.id());
+    if (current != nullptr && current->deletion_id() != snapshot.deletion_id()) {
+      return absl::AbortedError(
+          fmt::format("another command is deleting snapshot '{}'",
+                      metadata::format_snapshot_name(record.name(), snapshot.name())));
+    }
+    metadata::remove_snapshot(record, snapshot.id());
+    return absl::OkStatus();
+  };
+  const auto reply = [](const VersionedVolume&, EmptyCallback done) { done(proto::Empty()); };
+  change_record(volume.record.name(), limits, remove,
+                confirm_before(on_success(std::move(done), reply)));
+}
+
+void SnapshotCommands::attach_snapshot(const proto::SnapshotRequest& request,
+                                       const CommandLimits& limits, AttachmentCallback done) {
+  const auto add_host = [request](proto::VolumeRecord& record) -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(const auto snapshot,
+                            metadata::get_usable_snapshot(record, request.snapshot()));
+    if (std::ranges::count(snapshot.attached_hosts(), request.host()) == 0)
+      metadata::find_mutable_snapshot(record, snapshot.id())->add_attached_hosts(request.host());
+    return absl::OkStatus();
+  };
+  auto attach = [=, this](const HostView* host, AttachmentCallback done) {
+    if (!host->is_up)
+      return done(absl::FailedPreconditionError(fmt::format("host '{}' is down", host->name)));
+    change_record(request.name(), limits, add_host,
+                  on_success(std::move(done),
+                             std::bind_front(&SnapshotCommands::update_export, this, request)));
+  };
+  context_.monitor.refresh_host(request.host(), on_success(std::move(done), attach));
+}
+
+void SnapshotCommands::detach_snapshot(const proto::SnapshotRequest& request,
+                                       const CommandLimits& limits, EmptyCallback done) {
+  const auto remove_host = [request](proto::VolumeRecord& record) -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(const auto snapshot,
+                            metadata::get_snapshot(record, request.snapshot()));
+    auto& hosts = *metadata::find_mutable_snapshot(record, snapshot.id())->mutable_attached_hosts();
+    hosts.erase(std::remove(hosts.begin(), hosts.end(), request.host()), hosts.end());
+    return absl::OkStatus();
+  };
+  // A host that does not answer closes the export when it next reads the record.
+  auto close = [this, request](const VersionedVolume& volume, EmptyCallback done) {
+    if (!context_.hosts.get_host(request.host()).is_up) return done(proto::Empty());
+    update_export(request, volume,
+                  [done = std::move(done)](const auto&) mutable { done(proto::Empty()); });
+  };
+  change_record(request.name(), limits, remove_host, on_success(std::move(done), close));
+}
+
+void SnapshotCommands::update_export(const proto::SnapshotRequest& request,
+                                     const VersionedVolume& volume, AttachmentCallback done) {
+  proto::HostSnapshotRequest update;
+  update.set_volume_id(volume.record.id());
+  update.set_snapshot_id(metadata::get_snapshot(volume.record, request.snapshot())->id());
+  context_.monitor.call_host(request.host(), rpc::kUpdateSnapshotExport, update, kHostTimeout,
+                             std::move(done));
+}
+
+void SnapshotCommands::roll_back_volume(const proto::SnapshotRequest& request,
+                                        const CommandLimits& limits, ProgressCallback done) {
+  auto start = [=, this](const VersionedVolume& volume, ProgressCallback done) {
+    const proto::VolumeRecord& record = volume.record;
+    const auto snapshot = metadata::get_usable_snapshot(record, request.snapshot());
+    if (!snapshot.ok()) return done(snapshot.status());
+    proto::VolumeUpdate update;
+    update.set_name(record.name());
+    update.set_volume_id(record.id());
+    update.set_restore_transfer_id(request.transfer_id());
+    update.set_rollback_snapshot_id(snapshot->id());
+    auto poll = [=, this, host = record.attachment().host()](const proto::VolumeSummary&,
+                                                             ProgressCallback done) {
+      poll_rollback(update, host, limits, std::move(done));
+    };
+    if (request.is_repeated() && record.rollback_snapshot_id() == snapshot->id())
+      return poll({}, std::move(done));
+    update_volume(context_, lifetime_, update, limits, on_success(std::move(done), poll));
+  };
+  if (request.transfer_id() == 0) return done(absl::InvalidArgumentError("transfer_id is zero"));
+  read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), start));
+}
+
+void SnapshotCommands::poll_rollback(const proto::VolumeUpdate& update, const std::string& host,
+                                     const CommandLimits& limits, ProgressCallback done) {
+  auto finish = [=, this](const proto::RollbackProgress& progress, ProgressCallback done) {
+    if (!progress.is_finished()) return done(progress);
+    proto::VolumeUpdate last_update = update;
+    last_update.set_finishes_import(true);
+    last_update.set_rollback_sequence(progress.end_sequence());
+    update_volume(context_, lifetime_, last_update, limits,
+                  on_success(std::move(done),
+                             [progress](const auto&, ProgressCallback done) { done(progress); }));
+  };
+  proto::HostRollbackRequest request;
+  request.set_volume_id(update.volume_id());
+  request.set_transfer_id(update.restore_transfer_id());
+  context_.monitor.call_host(host, rpc::kHostRollBack, request, kHostTimeout,
+                             on_success(std::move(done), finish));
+}
+
+}  // namespace remora::placement

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "placement/commands/command_limits.h"
+#include "placement/control/context.h"
+#include "proto/snapshots.pb.h"
+
+namespace remora::placement {
+
+// Cuts the volumes' streams at one instant, adds all snapshots in one transaction, and waits until
+// three hosts of each volume have stored them. `done` may run inside the call.
+void create_snapshots(Context context, const Lifetime& lifetime,
+                      const proto::CreateSnapshotsRequest& request, const CommandLimits& limits,
+                      ResultCallback<proto::SnapshotList> done);
+
+}  // namespace remora::placement

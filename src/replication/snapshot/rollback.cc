@@ -1,0 +1,142 @@
+#include "replication/snapshot/rollback.h"
+
+#include "replication/protocol/wire.h"
+
+namespace remora {
+namespace {
+
+constexpr size_t kMaxRequestCount = 128;
+constexpr Duration kProgressInterval = 250ms;
+
+BlockIndex get_end_block(uint64_t size_bytes) {
+  return BlockIndex(divide_rounding_up(size_bytes, kBlockBytes));
+}
+
+}  // namespace
+
+Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
+                   const proto::Snapshot& snapshot, Sequence commit_point)
+    : device_(device),
+      snapshot_id_(snapshot.id()),
+      commit_point_(commit_point),
+      snapshot_end_block_(get_end_block(snapshot.size_bytes())),
+      end_block_(get_end_block(device.get_size_bytes())),
+      changes_(open_member_reader(host, record, snapshot)),
+      content_(open_content_reader(host, record, snapshot)),
+      wait_timer_(host.loop),
+      loop_(host.loop) {}
+
+void Rollback::await_progress(ResultCallback<proto::RollbackProgress> done) {
+  waiter_ = std::move(done);
+  wait_timer_.start(kProgressInterval, [this] { report_progress(); });
+  advance();
+}
+
+void Rollback::report_progress() {
+  if (!waiter_) return;
+  if (!status_.ok()) return std::exchange(waiter_, {})(status_);
+  proto::RollbackProgress progress;
+  progress.set_is_finished(is_finished_);
+  progress.set_scanned_bytes(next_block_.value() * kBlockBytes);
+  progress.set_size_bytes(end_block_.value() * kBlockBytes);
+  progress.set_rewritten_bytes(rewritten_bytes_);
+  std::exchange(waiter_, {})(progress);
+}
+
+void Rollback::advance() {
+  if (!status_.ok()) return report_progress();
+  while (!tasks_.empty() && request_count_ < kMaxRequestCount) {
+    const Task task = tasks_.front();
+    tasks_.pop_front();
+    start_task(task);
+  }
+  if (!is_listing_ && next_block_ < end_block_ && tasks_.size() < kMaxRequestCount) list_changes();
+  is_finished_ = next_block_ == end_block_ && tasks_.empty() && request_count_ == 0;
+  if (is_finished_) report_progress();
+}
+
+void Rollback::list_changes() {
+  is_listing_ = true;
+  changes_->list_later_blocks({next_block_, end_block_}, commit_point_,
+                              [this](IoError error, const BlockListing& listing, Bytes) {
+                                if (error != IoError::kNone) return fail(next_block_, error);
+                                is_listing_ = false;
+                                next_block_ = listing.end_block;
+                                BlockSet changed;
+                                for (const BlockRun& run : listing.runs)
+                                  changed.add(run.first_block, run.first_block + run.block_count);
+                                for (const BlockSet::Interval& blocks : changed.intervals())
+                                  tasks_.push_back({blocks});
+                                advance();
+                              });
+}
+
+// A long range is listed first, because it may be a discard of blocks that had no data.
+void Rollback::start_task(Task task) {
+  const BlockIndex begin = task.blocks.begin;
+  if (begin >= snapshot_end_block_) return write_range(task.blocks, {});
+  BlockIndex end = std::min(task.blocks.end, snapshot_end_block_);
+  const bool reads_data = task.has_data || end - begin <= kMaxTransferBlocks;
+  if (reads_data)
+    end = std::min({end, begin + kMaxTransferBlocks, get_first_block(get_chunk(begin) + 1)});
+  if (end < task.blocks.end) tasks_.push_front({{end, task.blocks.end}, task.has_data});
+  auto done = [=, this](IoError error, const BlockListing& listing, Bytes data) {
+    --request_count_;
+    if (error == IoError::kDamaged && reads_data && end - begin > 1) {
+      // Each member may be damaged in another block.
+      for (BlockIndex block = begin; block < end; ++block) tasks_.push_back({{block, block + 1}});
+      return advance();
+    }
+    if (error != IoError::kNone) return fail(begin, error);
+    write_blocks(begin, listing, data);
+    if (listing.end_block < end) tasks_.push_back({{listing.end_block, end}});
+    advance();
+  };
+  ++request_count_;
+  reads_data ? content_->read_blocks({begin, end}, done)
+             : content_->list_blocks({begin, end}, Sequence(), done);
+}
+
+void Rollback::write_blocks(BlockIndex first_block, const BlockListing& listing, Bytes data) {
+  BlockSet data_blocks;
+  for (const BlockRun& run : listing.runs) {
+    if (!run.is_zero) data_blocks.add(run.first_block, run.first_block + run.block_count);
+  }
+  BlockSet holes(first_block, listing.end_block);
+  holes.remove(data_blocks);
+  for (const BlockSet::Interval& blocks : holes.intervals()) write_range(blocks, {});
+  for (const BlockSet::Interval& blocks : data_blocks.intervals()) {
+    if (data.empty()) {
+      tasks_.push_back({blocks, /*has_data=*/true});
+    } else {
+      write_range(blocks, data.subspan((blocks.begin - first_block) * kBlockBytes));
+    }
+  }
+}
+
+void Rollback::write_range(BlockSet::Interval blocks, Bytes data) {
+  const uint64_t offset_bytes = blocks.begin.value() * kBlockBytes;
+  const uint64_t size_bytes =
+      std::min(blocks.end.value() * kBlockBytes, device_.get_size_bytes()) - offset_bytes;
+  // The device may complete a write inside the call.
+  auto done = lifetime_.guard([=, this](IoError error) {
+    loop_.defer(lifetime_.guard([=, this] {
+      if (error != IoError::kNone) return fail(blocks.begin, error);
+      --request_count_;
+      rewritten_bytes_ += size_bytes;
+      advance();
+    }));
+  });
+  ++request_count_;
+  if (data.empty()) return device_.write_zeroes(offset_bytes, size_bytes, std::move(done));
+  device_.write(offset_bytes, Buffer::copy_from(data.first(size_bytes)), std::move(done));
+}
+
+void Rollback::fail(BlockIndex block, IoError error) {
+  const absl::Status cause = convert_to_status(error);
+  status_.Update({cause.code(), fmt::format("cannot roll back block {}: {}", block,
+                                            std::string(cause.message()))});
+  report_progress();
+}
+
+}  // namespace remora

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "io/block_device.h"
+#include "replication/snapshot/host_readers.h"
+
+namespace remora {
+
+// Writes a snapshot's content to each block that was written after it. These are ordinary writes,
+// so later snapshots stay intact, and an interrupted rollback can be repeated.
+class Rollback {
+ public:
+  // `device` is the volume of `record`. It has no write after `commit_point`, and no other writer.
+  Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
+           const proto::Snapshot& snapshot, Sequence commit_point);
+
+  uint64_t get_snapshot_id() const { return snapshot_id_; }
+  // Calls `done` at the end, or after a short wait. Drops the previous call's `done`.
+  void await_progress(ResultCallback<proto::RollbackProgress> done);
+
+ private:
+  struct Task {
+    BlockSet::Interval blocks;
+    bool has_data = false;  // In the snapshot. False if unknown.
+  };
+
+  void advance();
+  void list_changes();
+  void start_task(Task task);
+  void write_blocks(BlockIndex first_block, const BlockListing& listing, Bytes data);
+  // Zeroes the blocks if `data` is empty.
+  void write_range(BlockSet::Interval blocks, Bytes data);
+  void fail(BlockIndex block, IoError error);
+  void report_progress();
+
+  BlockDevice& device_;
+  const uint64_t snapshot_id_;
+  const Sequence commit_point_;
+  const BlockIndex snapshot_end_block_;
+  const BlockIndex end_block_;
+  std::unique_ptr<MemberSnapshotReader> changes_;
+  std::unique_ptr<SnapshotReader> content_;
+  BlockIndex next_block_;  // The first one whose changes are not listed yet.
+  bool is_listing_ = false;
+  std::deque<Task> tasks_;
+  size_t request_count_ = 0;
+  uint64_t rewritten_bytes_ = 0;
+  absl::Status status_;
+  bool is_finished_ = false;
+  ResultCallback<proto::RollbackProgress> waiter_;
+  Timer wait_timer_;
+  EventLoop& loop_;
+  Lifetime lifetime_;
+};
+
+}  // namespace remora

@@ -1,0 +1,101 @@
+"""`remora snapshot` and `volume rollback`."""
+
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.integration.test_partial_recovery import recover_metadata, replace_etcd
+from tests.support.cluster import MIB, CommandError
+from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
+from tests.support.volume import Volume
+
+
+def open_snapshot(cluster, name, host="host1"):
+    return connect_nbd(cluster.run(f"snapshot attach {name} --host {host}")["nbd_uri"])
+
+
+def create_history(cluster):
+    guest = create_filled_guest(cluster, 8 * MIB)
+    contents = {}
+    for index in range(3):
+        cluster.run(f"snapshot create db@s{index}")
+        contents[f"db@s{index}"] = bytes(guest.expected)
+        guest.write(index * MIB + 512, 2 * MIB)
+        guest.trim((4 + index) * MIB, MIB)
+    return guest, contents
+
+
+def check_snapshots(cluster, contents, host="host1"):
+    for name, expected in contents.items():
+        handle = open_snapshot(cluster, name, host)
+        is_equal = handle.pread(len(expected), 0) == expected
+        assert is_equal and handle.is_read_only() and handle.get_size() == len(expected), name
+
+
+def test_rollback_restores_each_snapshot_and_keeps_the_others(cluster):
+    guest, contents = create_history(cluster)
+    with pytest.raises(CommandError, match="detach it before a rollback"):
+        cluster.run("volume rollback db@s0")
+    cluster.run("snapshot delete db@s1")
+    del contents["db@s1"]
+    for name, expected in contents.items():
+        guest.volume.run("detach")
+        cluster.run(f"volume rollback {name}")
+        guest.expected = bytearray(expected)
+        guest.connect(guest.volume.attach("host0"))
+        guest.check_content()
+    check_snapshots(cluster, contents)
+    assert [entry["name"] for entry in cluster.run("snapshot list")["snapshots"]] == ["s0", "s2"]
+
+
+def test_relocated_copy_alone_serves_the_snapshots_of_a_resized_volume(cluster):
+    guest, contents = create_history(cluster)
+    guest.volume.run("resize", "--size 16MiB")
+    host = guest.volume.get_hosts_without_copy()[0]
+    guest.volume.migrate(host)
+    guest.volume.wait_until_converged()
+    cluster.kill(*guest.volume.get_remote_hosts())
+    check_snapshots(cluster, contents, host)
+
+
+def test_recovery_of_the_metadata_keeps_snapshots(cluster):
+    guest, contents = create_history(cluster)
+    guest.volume.run("detach")
+    cluster.run("snapshot create db@detached")
+    contents["db@detached"] = bytes(guest.expected)
+    hosts = cluster.get_host_names()
+    cluster.kill(*hosts)
+    replace_etcd(cluster)
+    recover_metadata(cluster, started_hosts=hosts)
+    check_snapshots(cluster, contents)
+
+
+@pytest.mark.parametrize("second_host", ["host0", "host2"])
+def test_group_is_of_one_instant(cluster, second_host):
+    handles = [connect_nbd(Volume(cluster, name, MIB).attach(host))
+               for name, host in [("wal", "host0"), ("data", second_host)]]
+    is_finished = threading.Event()
+    acknowledged = [0]
+
+    def write_counters():
+        for counter in itertools.takewhile(lambda _: not is_finished.is_set(), itertools.count(1)):
+            for handle in handles:
+                handle.pwrite(counter.to_bytes(BLOCK_BYTES, "little"), 0)
+            acknowledged[0] = counter
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_counters)
+        try:
+            for index in range(20):
+                min_counter = acknowledged[0]
+                cluster.run(f"snapshot create wal@s{index} data@s{index}")
+                wal, data = (
+                    int.from_bytes(open_snapshot(cluster, f"{name}@s{index}").pread(512, 0),
+                                   "little") for name in ("wal", "data"))
+                assert min_counter <= data <= wal <= data + 1
+        finally:
+            is_finished.set()
+    writer.result()
+    assert data > 0
