@@ -100,7 +100,13 @@ std::map<uint64_t, WriteId> DurabilityChecker::replay_stream(Epoch epoch, Sequen
   return sectors;
 }
 
+Tick DurabilityChecker::find_commit_time(Sequence sequence) const {
+  const auto entry = commit_times_.lower_bound(sequence);
+  return entry == commit_times_.end() ? std::numeric_limits<Tick>::max() : entry->second;
+}
+
 void DurabilityChecker::observe_commit_point(Sequence commit_point) {
+  if (commit_point > observed_commit_point_) commit_times_[commit_point] = environment_.last_tick;
   observed_commit_point_ = std::max(observed_commit_point_, commit_point);
   if (commit_point <= commit_point_) return;
   commit_point_ = commit_point;

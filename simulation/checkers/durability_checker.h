@@ -65,6 +65,8 @@ class DurabilityChecker {
   // Returns the value of each nonzero sector after a sequence that `epoch` knows to be committed.
   std::map<uint64_t, WriteId> replay_stream(Epoch epoch, Sequence through) const;
   Sequence get_commit_point() const { return commit_point_; }
+  // Returns when `sequence` was first seen to be committed, or the highest time.
+  Tick find_commit_time(Sequence sequence) const;
 
  private:
   struct ReplicaState {
@@ -89,7 +91,8 @@ class DurabilityChecker {
   const proto::VolumeRecord& record_;
   WitnessChecker& witnesses_;
   Sequence commit_point_;
-  Sequence observed_commit_point_;  // Ignores the record.
+  Sequence observed_commit_point_;         // Ignores the record.
+  std::map<Sequence, Tick> commit_times_;  // Of each value of `observed_commit_point_`.
   std::map<ReplicaId, ReplicaState> replicas_;
   std::map<ReplicaId, std::string> abandonable_hosts_;
   std::map<ReplicaId, std::string> abandoned_hosts_;

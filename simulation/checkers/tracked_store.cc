@@ -29,6 +29,7 @@ class TrackedStore::TrackedReplica final : public Replica {
   const SnapshotSet& get_snapshots() const override { return replica_.get_snapshots(); }
   void merge_snapshots(const SnapshotSet& snapshots) override {
     replica_.merge_snapshots(snapshots);
+    volume_.snapshots.observe_snapshot_set(replica_.get_snapshots());
   }
   const std::string& get_label() const override { return replica_.get_label(); }
   void set_label(std::string_view label) override {
@@ -66,6 +67,7 @@ class TrackedStore::TrackedReplica final : public Replica {
         header.epoch, header.sequence, static_cast<int>(header.kind), header.first_block,
         header.block_count);
     volume_.durability.observe_record(record);
+    volume_.snapshots.observe_record(header);
     if (header.kind == RecordKind::kRelease) store_.monitor_.observe_release(volume_, header);
     if (store_.is_full_ && header.kind == RecordKind::kData) return IoError::kNoSpace;
     return replica_.append(

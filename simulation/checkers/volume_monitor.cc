@@ -16,6 +16,10 @@ std::string describe_record(const proto::VolumeRecord& record) {
   if (record.has_deputy()) text += " deputy@" + record.deputy().host();
   if (record.is_forced()) text += " forced";
   if (record.has_missing_proof()) text += " unproven";
+  for (const proto::Snapshot& snapshot : record.snapshots()) {
+    text += fmt::format(" {}={}{}", snapshot.name(), snapshot.sequence(),
+                        snapshot.deletion_id() != 0 ? ",deleting" : "");
+  }
   if (record.has_successor()) {
     const proto::Successor& successor = record.successor();
     text += fmt::format(" successor={:016x}@{} reserved_epoch={}{}", successor.attachment().id(),
@@ -189,6 +193,7 @@ void VolumeMonitor::apply_record(MonitoredVolume& volume, proto::VolumeRecord ne
   volume.data.grow(volume.record.size_bytes());
   volume.ownership.handle_record_change(previous, is_rebuilt);
   volume.durability.handle_record_change(is_rebuilt);
+  volume.snapshots.handle_record_change();
   if (on_change_ && !volume.is_deleted()) on_change_(volume);
 }
 

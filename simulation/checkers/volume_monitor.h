@@ -7,6 +7,7 @@
 #include "simulation/checkers/data_checker.h"
 #include "simulation/checkers/durability_checker.h"
 #include "simulation/checkers/ownership_checker.h"
+#include "simulation/checkers/snapshot_checker.h"
 
 namespace remora::sim {
 
@@ -24,7 +25,8 @@ struct MonitoredVolume {
         data(environment, record.name(), record.size_bytes()),
         witnesses(environment),
         durability(environment, record, witnesses),
-        ownership(environment, record) {}
+        ownership(environment, record),
+        snapshots(environment, record, durability) {}
 
   bool is_deleted() const { return record.members().empty(); }
   bool has_guest() const { return record.has_attachment() && !record.attachment().is_internal(); }
@@ -37,6 +39,7 @@ struct MonitoredVolume {
   WitnessChecker witnesses;
   DurabilityChecker durability;
   OwnershipChecker ownership;
+  SnapshotChecker snapshots;
 };
 
 // Follows every volume record in etcd, without lag. References stay valid after a deletion.

@@ -7,6 +7,7 @@
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
 #include "replication/record/witnesses.h"
+#include "simulation/cluster/snapshot_client.h"
 
 namespace remora::sim {
 namespace {
@@ -56,6 +57,12 @@ std::string describe_replica_divergence(Cluster& cluster, const MonitoredVolume&
   const Replica* replica = store->find_replica(ReplicaId(member.replica_id()));
   if (replica == nullptr) return "member has no replica";
   if (!replica->get_damaged_blocks().empty()) return "member is damaged";
+  const Sequence last_cut = replica->get_snapshots().get_last_snapshot();
+  if (volume.has_guest() && last_cut != Sequence() && last_cut < commit_point &&
+      std::ranges::count(volume.record.snapshots(), last_cut.value(), &proto::Snapshot::sequence) ==
+          0) {
+    return "member retains an unused cut";
+  }
   // A detached volume's release may stay in the tail.
   const Sequence complete_through = replica->get_coverage().get_complete_through();
   const bool lacks_only_release = !volume.has_guest() && complete_through + 1 == commit_point &&
@@ -151,6 +158,30 @@ bool check_stored_member(Cluster& cluster, MonitoredVolume& volume, const proto:
   return is_intact;
 }
 
+bool check_stored_snapshot(Cluster& cluster, MonitoredVolume& volume, const proto::Member& member,
+                           const proto::Snapshot& snapshot) {
+  if (snapshot.sequence() == 0 || snapshot.deletion_id() != 0) return true;
+  bool is_intact = true;
+  for (const BlockSet::Interval& range : list_window_ranges(volume, snapshot.size_bytes())) {
+    Store* store = find_store(cluster, member);
+    Replica* replica =
+        store == nullptr ? nullptr : store->find_replica(ReplicaId(member.replica_id()));
+    if (replica == nullptr) return false;
+    std::vector<BlockIndex> blocks(range.end - range.begin);
+    std::iota(blocks.begin(), blocks.end(), range.begin);
+    auto result = std::make_shared<std::optional<IoError>>();
+    replica->read_snapshot_blocks(
+        Sequence(snapshot.sequence()), blocks, Sequence(), ReadPriority::kBackground,
+        [&volume, id = snapshot.id(), range, result](IoError error, const BlockData& read) {
+          *result = error;
+          if (error == IoError::kNone) volume.snapshots.check_blocks(id, range.begin, read.data);
+        });
+    std::ignore = cluster.run_until([&] { return result->has_value(); }, kReadTimeout);
+    is_intact &= *result == IoError::kNone;
+  }
+  return is_intact;
+}
+
 }  // namespace
 
 std::string describe_divergence(Cluster& cluster) {
@@ -183,8 +214,10 @@ bool check_stored_data(Cluster& cluster) {
     const proto::VolumeRecord record = volume->record;  // It may change during the reads.
     if (record.opened_epoch() == 0) continue;  // The first attachment creates the replicas.
     for (const proto::Member& member : record.members()) {
-      if (member.role() == proto::ROLE_FULL)
-        is_intact &= check_stored_member(cluster, *volume, member);
+      if (member.role() != proto::ROLE_FULL) continue;
+      is_intact &= check_stored_member(cluster, *volume, member);
+      for (const proto::Snapshot& snapshot : record.snapshots())
+        is_intact &= check_stored_snapshot(cluster, *volume, member, snapshot);
     }
   }
   return is_intact;

@@ -37,6 +37,7 @@ class Operator {
   void start_maintenance(const std::string& host);
   void end_maintenance(const std::string& host);
 
+  rpc::Channel& get_leader_channel();
   size_t get_pending_count() const { return pending_count_; }
   // The result of the command that completed last. It is also an error if show reported fewer than
   // three copies, or verify a problem.
@@ -49,7 +50,6 @@ class Operator {
   void schedule_command(Duration max_delay, Command command, MonitoredVolume& volume,
                         const std::string& host);
   std::string draw_host(Command command, const MonitoredVolume& volume);
-  rpc::Channel& get_leader_channel();
   template <class Request, class Response, class Function>
   void call_leader(const rpc::Method<Request, Response>& method, const Request& request,
                    const Function& on_success);

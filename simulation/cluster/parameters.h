@@ -88,6 +88,7 @@ struct Parameters {
   // Of forcing a host's volumes to another host just after a fault there.
   double failover_probability = 0;
   bool loses_metadata = false;  // etcd is emptied or rolled back once, and then recovered.
+  bool takes_snapshots = false;
 
   Workload workload;
   NetworkOptions network;

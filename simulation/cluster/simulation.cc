@@ -64,12 +64,14 @@ bool Simulation::run_faults() {
   if (!run_for(environment_.get_random().draw_log_uniform(1ms, 1s))) return false;
   faults_.start_faults();
   operator_.start_random_commands();
+  if (cluster_.parameters.takes_snapshots) snapshot_client_.start_random_commands();
   if (cluster_.parameters.loses_metadata) {
     cluster_.monitor.enable_restore_detection();
     metadata_loss_.schedule_loss(cluster_.parameters.fault_phase_duration);
   }
   if (!run_for(cluster_.parameters.fault_phase_duration)) return false;
   operator_.stop_random_commands();
+  snapshot_client_.stop_random_commands();
   faults_.stop_faults();
   return run_for(environment_.get_random().draw_log_uniform(1ms, 1s));
 }
@@ -89,6 +91,7 @@ bool Simulation::converge_cluster() {
     wait_resolver_.resolve_waits();
     if (metadata_loss_.is_pending()) return "the metadata is not recovered";
     if (operator_.get_pending_count() == 0) send_recovery_commands();
+    if (snapshot_client_.get_pending_count() > 0) return "a snapshot command or read is pending";
     const std::string divergence = describe_divergence(cluster_);
     return divergence.empty() && operator_.get_pending_count() > 0 ? "a command is pending"
                                                                    : divergence;
@@ -206,7 +209,9 @@ SimulationResult Simulation::get_result() const {
 }
 
 SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level) {
-  Simulation simulation(seed, log_level, [](Parameters& /*parameters*/) {});
+  Simulation simulation(seed, log_level, [seed](Parameters& parameters) {
+    parameters.takes_snapshots = seed % 3 == 0;
+  });
   std::ignore =
       simulation.start_cluster() && simulation.run_faults() && simulation.check_recovery();
   return simulation.get_result();

@@ -6,6 +6,7 @@
 #include "simulation/cluster/fault_injector.h"
 #include "simulation/cluster/metadata_loss.h"
 #include "simulation/cluster/operator.h"
+#include "simulation/cluster/snapshot_client.h"
 #include "simulation/cluster/trace_logger.h"
 #include "simulation/cluster/wait_resolver.h"
 
@@ -39,6 +40,7 @@ class Simulation {
 
   Cluster& get_cluster() { return cluster_; }
   Operator& get_operator() { return operator_; }
+  SnapshotClient& get_snapshot_client() { return snapshot_client_; }
   MetadataLoss& get_metadata_loss() { return metadata_loss_; }
   SimulationResult get_result() const;
 
@@ -55,6 +57,7 @@ class Simulation {
   TraceLogger logger_;
   Cluster cluster_;
   Operator operator_{cluster_};
+  SnapshotClient snapshot_client_{cluster_, operator_};
   FaultInjector faults_{cluster_, operator_};
   MetadataLoss metadata_loss_{cluster_};
   WaitResolver wait_resolver_{cluster_, operator_};

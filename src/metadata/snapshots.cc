@@ -61,6 +61,14 @@ absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& r
                   format_snapshot_name(record.name(), name)));
 }
 
+bool has_same_snapshots(const proto::VolumeRecord& first, const proto::VolumeRecord& second) {
+  const auto get_state = [](const proto::Snapshot& snapshot) {
+    return std::pair(snapshot.id(), snapshot.deletion_id());
+  };
+  return first.snapshots_version() == second.snapshots_version() &&
+         std::ranges::equal(first.snapshots(), second.snapshots(), {}, get_state, get_state);
+}
+
 absl::Status check_snapshot_is_detached(const proto::VolumeRecord& record,
                                         const proto::Snapshot& snapshot) {
   if (snapshot.attached_hosts().empty()) return absl::OkStatus();

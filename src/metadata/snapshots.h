@@ -31,6 +31,9 @@ absl::StatusOr<proto::Snapshot> get_snapshot(const proto::VolumeRecord& record,
 absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& record,
                                                     const std::string& name);
 
+// Ignores `attached_hosts`, which a recovery may lose.
+bool has_same_snapshots(const proto::VolumeRecord& first, const proto::VolumeRecord& second);
+
 absl::Status check_snapshot_is_detached(const proto::VolumeRecord& record,
                                         const proto::Snapshot& snapshot);
 // Fails if `name` is in use, or the volume has kMaxSnapshotCount snapshots.

@@ -54,9 +54,12 @@ int64_t count_attached_snapshots(const proto::VolumeRecord& record, std::string_
 
 // What the hosts of the attachment and the successor act on.
 auto get_watched_fields(const proto::VolumeRecord& record) {
+  size_t export_count = 0;
+  for (const proto::Snapshot& snapshot : record.snapshots())
+    export_count += snapshot.attached_hosts_size();
   return std::tuple(record.epoch(), record.attachment().SerializeAsString(),
                     record.successor().SerializeAsString(), record.size_bytes(),
-                    record.limits().SerializeAsString(), record.snapshots_version());
+                    record.limits().SerializeAsString(), record.snapshots_version(), export_count);
 }
 
 void update_attachment_keys(const proto::VolumeRecord& current, const proto::VolumeRecord& next,

@@ -7,12 +7,14 @@
 
 #include "metadata/generation.h"
 #include "proto/peer.pb.h"
+#include "replication/record/witnesses.h"
 #include "rpc/peer_errors.h"
 
 namespace remora::placement {
 namespace {
 
 constexpr Duration kConfirmationTimeout = 10s;
+constexpr Duration kBaseTimeout = 3s;  // The change must begin before the command's deadline.
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 500ms;
@@ -26,7 +28,8 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
         lifetime_(lifetime),
         volume_(std::move(volume)),
         kind_(kind),
-        deadline_(context.loop.get_time() + kConfirmationTimeout),
+        deadline_(context.loop.get_time() +
+                  (kind == ChangeKind::kSnapshotsBase ? kBaseTimeout : kConfirmationTimeout)),
         done_(std::move(done)) {}
 
   void call_members() {
@@ -136,9 +139,23 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     });
   }
 
+  // Intersects the members that a takeover, a recovery or an earlier change has reached.
+  bool has_witness_quorum() const {
+    const auto is_confirmed = [this](const proto::Member& member) {
+      return !unconfirmed_members_.contains(&member);
+    };
+    std::set<std::string> hosts;
+    for (const proto::Member& member : volume_.record.members()) {
+      if (is_confirmed(member) && (member.is_witness() || volume_.record.witness_quorum() == 0))
+        hosts.insert(member.host());
+    }
+    return std::ssize(hosts) >= kCopyCount && is_record_proven(volume_.record, is_confirmed);
+  }
+
   // A recovery that proves the record has then surveyed a member with the deletion.
   bool has_quorum() const {
-    if (kind_ == ChangeKind::kSnapshots) return std::ssize(confirmed_hosts_) >= kCopyCount;
+    if (kind_ == ChangeKind::kSnapshots || kind_ == ChangeKind::kSnapshotsBase)
+      return has_witness_quorum();
     return kind_ == ChangeKind::kForcedDeletion ||
            (std::ssize(confirmed_hosts_) >= kMinHostCount &&
             (!is_deletion() || std::ssize(unconfirmed_members_) < kCopyCount));
@@ -158,15 +175,23 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
   absl::Status check_current_record(const absl::StatusOr<VersionedVolume>& current) const {
     if (absl::IsNotFound(current.status())) return absl::OkStatus();
     if (!current.ok()) return make_error(current.status());
-    if (metadata::get_generation(current->revision) == metadata::get_generation(volume_.revision)) {
+    if (metadata::get_generation(current->revision) == metadata::get_generation(volume_.revision) &&
+        current->record.snapshots_version() >= volume_.record.snapshots_version()) {
       return absl::OkStatus();
     }
+    if (kind_ == ChangeKind::kSnapshotsBase)
+      return make_error(absl::AbortedError("etcd has lost data"));
     return absl::UnknownError(fmt::format(
         "a recovery of the metadata may have undone the {} of volume '{}'; repeat the command",
         is_deletion() ? "deletion" : "change", volume_.record.name()));
   }
 
   absl::Status make_error(const absl::Status& cause) const {
+    if (kind_ == ChangeKind::kSnapshotsBase) {
+      return absl::FailedPreconditionError(
+          fmt::format("fewer than {} hosts confirm the list of snapshots of volume '{}': {}",
+                      kCopyCount, volume_.record.name(), std::string(cause.message())));
+    }
     return absl::UnknownError(fmt::format(
         "volume '{}' was {}, but a loss of etcd's data may undo that until its hosts have stored "
         "the change: {}",

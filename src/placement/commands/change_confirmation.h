@@ -8,7 +8,10 @@ namespace remora::placement {
 
 enum class ChangeKind : uint8_t {
   kSettings,
-  kSnapshots,  // Needs three hosts, as a write does.
+  kSnapshots,  // Needs three witness hosts, as a write does.
+  // No change yet. Proves that the record has every confirmed change to its snapshots. A change to
+  // a record that lacks one, after a rollback of etcd, would delete the snapshots that it omits.
+  kSnapshotsBase,
   kDeletion,
   kForcedDeletion,  // Waits only for the hosts that answer.
 };

@@ -67,13 +67,19 @@ void SnapshotCommands::change_record(const std::string& name, const CommandLimit
     if (status.ok()) status = change(next);
     if (!status.ok()) return done(status);
     if (next.SerializeAsString() == volume.record.SerializeAsString()) return done(volume);
-    if (status = limits.deadline.check(); !status.ok()) return done(status);
-    next.set_snapshots_version(next.snapshots_version() + 1);
-    context_.tokens.execute_transaction(
-        limits.deadline, metadata::make_volume_transaction(volume, &next),
-        [=, this, done = std::move(done)](const auto& /*result*/) mutable {
-          change_record(name, limits, change, report_unknown_outcome(std::move(done)));
-        });
+    const bool is_versioned = !metadata::has_same_snapshots(next, volume.record);
+    if (is_versioned) next.set_snapshots_version(next.snapshots_version() + 1);
+    auto execute = [=, this, done = std::move(done)](absl::Status base_status) mutable {
+      base_status.Update(limits.deadline.check());
+      if (!base_status.ok()) return done(base_status);
+      context_.tokens.execute_transaction(
+          limits.deadline, metadata::make_volume_transaction(volume, &next),
+          [=, this, done = std::move(done)](const auto& /*result*/) mutable {
+            change_record(name, limits, change, report_unknown_outcome(std::move(done)));
+          });
+    };
+    if (!is_versioned) return execute(absl::OkStatus());
+    confirm_change(context_, lifetime_, volume, ChangeKind::kSnapshotsBase, std::move(execute));
   };
   read_permitted_volume(context_, name, limits, on_success(std::move(done), swap));
 }

@@ -68,7 +68,7 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
         [this](Part& part, StatusCallback done) {
           read_current_volume(context_, part.name.volume(), store_volume(part, std::move(done)));
         },
-        &SnapshotCreation::cut_streams);
+        &SnapshotCreation::prove_records);
   }
 
  private:
@@ -117,15 +117,26 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
     return check_space(context_, record);
   }
 
-  void cut_streams() {
+  void prove_records() {
     if (std::ranges::all_of(parts_, [](const Part& part) {
           return metadata::find_snapshot(part.volume.record, part.snapshot_id) != nullptr;
         })) {
       return confirm_snapshots();
     }
+    for (const Part& part : parts_) {
+      if (absl::Status status = check_part(part); !status.ok()) return done_(status);
+    }
+    run_for_parts(
+        [this](Part& part, StatusCallback done) {
+          confirm_change(context_, lifetime_, part.volume, ChangeKind::kSnapshotsBase,
+                         std::move(done));
+        },
+        &SnapshotCreation::cut_streams);
+  }
+
+  void cut_streams() {
     proto::CutStreamsRequest request;
     for (Part& part : parts_) {
-      if (absl::Status status = check_part(part); !status.ok()) return done_(status);
       const proto::VolumeRecord& record = part.volume.record;
       // A detached volume ends there for as long as it has this epoch.
       part.cut.set_epoch(record.epoch());

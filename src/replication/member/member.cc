@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "metadata/snapshots.h"
 #include "proto/conversions.h"
 #include "replication/member/store_load.h"
 #include "replication/record/stored_record.h"
@@ -42,6 +43,7 @@ Member::Member(MemberContext& context, Replica& replica, bool is_unconfirmed)
       is_intact_(load_record(replica).confirmed_boot_count() >=
                  context.continuity.intact_since_boot_count),
       direct_successor_(load_record(replica).direct_successor()),
+      snapshots_version_(load_record(replica).record().snapshots_version()),
       fill_source_(replica, context.send_throttle),
       fill_target_(context.host, context.store, replica, context.receive_throttle) {
   if (!is_unconfirmed) confirm_replica();
@@ -211,6 +213,12 @@ void Member::read_extents(const ReadQuery& query, Sequence commit_point, rpc::Re
                        });
 }
 
+void Member::cache_stored_record() {
+  const proto::VersionedRecord stored = load_record(replica_);
+  direct_successor_ = stored.direct_successor();
+  snapshots_version_ = stored.record().snapshots_version();
+}
+
 // Stores the record as a boot does.
 void Member::store_settings(const proto::VolumeRecord& record, Revision revision,
                             StatusCallback done) {
@@ -219,16 +227,17 @@ void Member::store_settings(const proto::VolumeRecord& record, Revision revision
     return stored.size_bytes() >= record.size_bytes() &&
            stored.limits_version() >= record.limits_version() &&
            stored.limits().SerializeAsString() == record.limits().SerializeAsString() &&
-           std::ranges::equal(stored.snapshots(), record.snapshots(), {},
-                              &proto::Snapshot::SerializeAsString,
-                              &proto::Snapshot::SerializeAsString) &&
+           metadata::has_same_snapshots(stored, record) &&
            stored.is_importing() == record.is_importing();
   };
-  if (!has_settings()) {
+  if (has_newer_snapshots(load_record(replica_).record(), record)) {
+    context_.host.report_metadata_loss(
+        VolumeId(record.id()), revision,
+        fmt::format("volume '{}' has lost a change to its snapshots", record.name()));
+  } else if (!has_settings()) {
     replica_.raise_promised_epoch(Epoch(record.epoch()));
     store_record(replica_, record, revision);
-    const proto::VersionedRecord stored = load_record(replica_);
-    direct_successor_ = stored.direct_successor();
+    cache_stored_record();
   }
   if (!has_settings()) {
     return done(rpc::make_aborted_error(
@@ -265,7 +274,7 @@ void Member::handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Respo
       return responder.fail(make_lost_writes_error());
     }
     store_record(replica_, request.record());
-    direct_successor_ = load_record(replica_).direct_successor();
+    cache_stored_record();
   }
   last_heartbeat_time_ = context_.host.loop.get_time();
   if (request.commit_point() != 0) note_commit_epoch(Epoch(request.sender_epoch()));
@@ -356,7 +365,8 @@ ReplicaReport Member::make_report() const {
           .boot_count = context_.host.boot_count,
           .direct_successor = direct_successor_,
           .append_window_bytes = context_.store.get_usage().append_window_bytes,
-          .last_snapshot = replica_.get_snapshots().get_last_snapshot()};
+          .last_snapshot = replica_.get_snapshots().get_last_snapshot(),
+          .snapshots_version = snapshots_version_};
 }
 
 template <class Message>

@@ -71,6 +71,7 @@ class Member {
   void read_data(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void report_damaged_version(BlockIndex block, rpc::Responder responder);
   void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
+  void cache_stored_record();
   void close_epochs(const proto::HeartbeatRequest& request);
   void trim_spare(Sequence through);
   ReplicaReport make_report() const;
@@ -83,6 +84,7 @@ class Member {
   bool is_intact_;              // Otherwise the store may have been rolled back unnoticed.
   bool has_lost_writes_ = false;
   proto::Successor direct_successor_;  // Of the stored record.
+  uint64_t snapshots_version_;         // Of the stored record.
   Instant last_heartbeat_time_ = context_.host.loop.get_time();
   Epoch commit_epoch_;  // Of the last commit point in this boot.
   Sequence trimmed_through_;

@@ -1,6 +1,7 @@
 #include "replication/owner/stream_cutter.h"
 
 #include "metadata/snapshots.h"
+#include "replication/record/witnesses.h"
 
 namespace remora {
 namespace {
@@ -87,6 +88,16 @@ void StreamCutter::handle_report() {
   delete_unused_cuts();
 }
 
+// Three witnesses have stored each confirmed change, which a rollback of etcd may have lost.
+bool StreamCutter::are_snapshots_proven() const {
+  const proto::VolumeRecord& record = writer_.get_volume().record;
+  return is_record_proven(record, [&](const proto::Member& member) {
+    const MemberLink* link = links_.find_link(ReplicaId(member.replica_id()));
+    return link != nullptr && link->session.report &&
+           link->session.report->snapshots_version == record.snapshots_version();
+  });
+}
+
 // The swap also prevents a late addition of these cuts.
 void StreamCutter::delete_unused_cuts() {
   const proto::VolumeRecord& record = writer_.get_volume().record;
@@ -99,6 +110,7 @@ void StreamCutter::delete_unused_cuts() {
         std::ranges::count(record.snapshots(), cut.value(), &proto::Snapshot::sequence) != 0) {
       continue;
     }
+    if (!are_snapshots_proven()) return;
     return writer_.submit_change(
         [cut](proto::VolumeRecord& next) {
           metadata::decide_snapshots_below(next, cut.value() + 1);

@@ -39,6 +39,7 @@ class StreamCutter {
   void finish_cut(Sequence sequence, Completion done);
   void end_hold();
   void advance_cuts();
+  bool are_snapshots_proven() const;
   void delete_unused_cuts();
 
   EventLoop& loop_;

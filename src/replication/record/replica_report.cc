@@ -17,6 +17,7 @@ absl::StatusOr<ReplicaReport> ReplicaReport::decode(const proto::ReplicaReport& 
                        .needs_hot_chunks = message.needs_hot_chunks(),
                        .boot_count = message.boot_count(),
                        .direct_successor = message.direct_successor()};
+  report.snapshots_version = message.snapshots_version();
   report.last_snapshot = Sequence(message.last_snapshot());
   if (message.has_append_window_bytes()) report.append_window_bytes = message.append_window_bytes();
   for (const proto::EpochTail& tail : message.tails()) {
@@ -42,6 +43,7 @@ proto::ReplicaReport ReplicaReport::encode() const {
   message.set_is_intact(is_intact);
   message.set_is_nearly_full(is_nearly_full);
   message.set_needs_hot_chunks(needs_hot_chunks);
+  message.set_snapshots_version(snapshots_version);
   message.set_last_snapshot(last_snapshot.value());
   message.set_boot_count(boot_count);
   message.set_append_window_bytes(append_window_bytes);

@@ -25,6 +25,7 @@ struct ReplicaReport {
   proto::Successor direct_successor{};        // Has no reserved epoch if there is none.
   uint64_t append_window_bytes = UINT64_MAX;  // See StoreUsage.
   Sequence last_snapshot{};
+  uint64_t snapshots_version = 0;  // Of the stored record.
 
   static absl::StatusOr<ReplicaReport> decode(const proto::ReplicaReport& message);
   proto::ReplicaReport encode() const;

@@ -28,24 +28,26 @@ bool is_competing_claim(const proto::VolumeRecord& record, const proto::VolumeRe
   return record.epoch() == stored.epoch() && record.claim_id() != stored.claim_id();
 }
 
-// A claim is made from etcd's latest record, whereas a serving owner may lack a swap. A recovery
-// may drop a member that never counted, so versions compare only within a generation.
-bool lacks_membership_change(const proto::VolumeRecord& record, const proto::VolumeRecord& stored) {
-  return has_running_takeover(record) &&
-         record.membership_version() < stored.membership_version() &&
-         metadata::get_generation(Epoch(record.epoch())) ==
-             metadata::get_generation(Epoch(stored.epoch()));
+// A recovery may drop a change that was never confirmed, so versions compare only within a
+// generation.
+bool is_same_generation(const proto::VolumeRecord& first, const proto::VolumeRecord& second) {
+  return metadata::get_generation(Epoch(first.epoch())) ==
+         metadata::get_generation(Epoch(second.epoch()));
 }
 
-// Until etcd shows a handover, its successor's record lacks the changes to the snapshots that the
-// source had not read.
-void keep_source_snapshots(const proto::VersionedRecord& older, proto::VersionedRecord& merged) {
-  const proto::VolumeRecord& source = older.record();
-  if (source.snapshots_version() <= merged.record().snapshots_version() ||
-      older.revision() <= merged.revision() || !does_claim_follow(source, merged.record())) {
-    return;
-  }
-  proto::VolumeRecord& record = *merged.mutable_record();
+// A claim is made from etcd's latest record, whereas a serving owner may lack a swap. The placement
+// service may change the snapshots after the claim.
+bool is_outdated_claim(const proto::VolumeRecord& record, const proto::VolumeRecord& stored) {
+  const bool lacks_snapshot_change =
+      record.snapshots_version() < stored.snapshots_version() && stored.epoch() < record.epoch();
+  return has_running_takeover(record) && is_same_generation(record, stored) &&
+         (record.membership_version() < stored.membership_version() || lacks_snapshot_change);
+}
+
+// A record of higher rank lacks a change to the snapshots if it is a successor's whose handover
+// etcd does not show yet, or if etcd was rolled back.
+void keep_newer_snapshots(const proto::VolumeRecord& source, proto::VolumeRecord& record) {
+  if (!has_newer_snapshots(source, record)) return;
   *record.mutable_snapshots() = source.snapshots();
   record.set_snapshots_version(source.snapshots_version());
   record.set_snapshots_decided_through(source.snapshots_decided_through());
@@ -79,13 +81,20 @@ bool is_newer_record(const proto::VersionedRecord& first, const proto::Versioned
   return get_rank(first) > get_rank(second);
 }
 
+// A later claim has been accepted by all but two witnesses, so a change that it lacks was never
+// confirmed, and its epoch's records lack that change's stamp.
+bool has_newer_snapshots(const proto::VolumeRecord& first, const proto::VolumeRecord& second) {
+  return first.snapshots_version() > second.snapshots_version() &&
+         first.claim_id() == second.claim_id() && is_same_generation(first, second);
+}
+
 Epoch get_last_writable_epoch(const proto::VolumeRecord& record) {
   return Epoch(std::max(record.opened_epoch(), record.successor().reserved_epoch()));
 }
 
 bool is_outdated_record(const proto::VolumeRecord& record, const proto::VersionedRecord& stored) {
   if (is_competing_claim(record, stored.record()) || is_competing_claim(record, stored.claim()) ||
-      lacks_membership_change(record, stored.record())) {
+      is_outdated_claim(record, stored.record())) {
     return true;
   }
   const uint64_t opened_epoch = stored.record().opened_epoch();
@@ -129,7 +138,7 @@ proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
   if (older.direct_successor().reserved_epoch() > merged.record().opened_epoch()) {
     *merged.mutable_direct_successor() = older.direct_successor();
   }
-  keep_source_snapshots(older, merged);
+  if (merged.has_record()) keep_newer_snapshots(older.record(), *merged.mutable_record());
   keep_latest_claim(older.record(), merged);
   keep_latest_claim(older.claim(), merged);
   merged.set_commit_epoch(stored.commit_epoch());

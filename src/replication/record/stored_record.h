@@ -10,10 +10,14 @@ namespace remora {
 // it has served nothing, and it may have been made in an etcd that had lost data.
 bool is_newer_record(const proto::VersionedRecord& first, const proto::VersionedRecord& second);
 
+// True if `first` has a change to the snapshots that `second` lacks, and no takeover or recovery
+// lies between them.
+bool has_newer_snapshots(const proto::VolumeRecord& first, const proto::VolumeRecord& second);
+
 // Returns the highest epoch in which records can exist, as far as `record` knows.
 Epoch get_last_writable_epoch(const proto::VolumeRecord& record);
-// True if `stored` shows an opened epoch or a member that a takeover from `record` would miss, or
-// another claim of the same epoch.
+// True if `stored` shows an opened epoch, a member or a change to the snapshots that a takeover
+// from `record` would miss, or another claim of the same epoch.
 bool is_outdated_record(const proto::VolumeRecord& record, const proto::VersionedRecord& stored);
 
 // True if a replica with `stored` knows of a commit beyond the end that `record` has for its epoch.
@@ -24,8 +28,8 @@ bool has_lost_writes(const proto::VersionedRecord& stored, Sequence commit_point
 // Has revision zero if the replica has no copy.
 proto::VersionedRecord decode_label(const std::string& label);
 proto::VersionedRecord load_record(const Replica& replica);
-// Returns the newer copy, with the latest claim that either has. A direct successor stays until a
-// copy without one has reached its epoch.
+// Returns the newer copy, with the latest claim and snapshots that either has. A direct successor
+// stays until a copy without one has reached its epoch.
 proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
                                      const proto::VersionedRecord& copy);
 // Merges `copy` into the label, and applies the record's size and snapshots to the replica. Ignores
