@@ -1,0 +1,141 @@
+// Scripted faults around snapshots. SnapshotChecker reports most failures.
+#include <gmock/gmock.h>
+
+#include "metadata/keys.h"
+#include "metadata/snapshots.h"
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class SnapshotScenarioTest : public IdleClusterFixture {
+ protected:
+  SnapshotClient& get_client() { return simulation->get_snapshot_client(); }
+  KeyValueService& get_etcd() { return cluster->environment.etcd; }
+  KeyValue read_record_entry() {
+    return get_etcd().read(metadata::get_volume_key(VolumeId(volume->record.id())));
+  }
+  bool wait_for_client() {
+    return cluster->run_until([&] { return get_client().get_pending_count() == 0; }, 20s) &&
+           get_client().get_last_status().ok();
+  }
+  bool create_snapshot() {
+    get_client().create_snapshots({volume});
+    return wait_for_client();
+  }
+  // Returns only the volume's record to `entry`, so that no daemon sees the revision decrease.
+  void roll_back_record(const KeyValue& entry) {
+    KeyValueService::Backup backup = get_etcd().take_backup();
+    *std::ranges::find(backup.entries, entry.key, &KeyValue::key) = entry;
+    stop_placement();
+    cluster->monitor.ignore_outdated_records();
+    restore_backup(backup);
+    start_placement();
+  }
+  // The owner retains the cut, but never reads the record that lists it.
+  void roll_back_snapshot_that_the_owner_missed() {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+    const KeyValue entry = read_record_entry();
+    owner->get_key_values().set_reachable(false);
+    ASSERT_TRUE(create_snapshot());
+    ASSERT_TRUE(write_block(*owner));
+    roll_back_record(entry);
+    owner->get_key_values().set_reachable(true);
+    ASSERT_TRUE(simulation->run_for(5s));
+    ASSERT_FALSE(cluster->monitor.is_metadata_frozen());
+  }
+  void expect_snapshot_after_recovery() {
+    ASSERT_NO_FATAL_FAILURE(recover_metadata());
+    EXPECT_EQ(volume->record.snapshots_size(), 1);
+    EXPECT_TRUE(simulation->check_recovery());
+  }
+};
+
+TEST_P(SnapshotScenarioTest, CreationAfterAnUnnoticedRollbackIsRefused) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_snapshot_that_the_owner_missed());
+  EXPECT_FALSE(create_snapshot());
+  EXPECT_TRUE(cluster->monitor.is_metadata_frozen());
+  expect_snapshot_after_recovery();
+}
+
+TEST_P(SnapshotScenarioTest, OwnerKeepsACutThatItsRolledBackRecordLacks) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_snapshot_that_the_owner_missed());
+  ASSERT_TRUE(simulation->run_for(15s));
+  EXPECT_EQ(cluster->monitor.read_record(*volume).snapshots_decided_through(), 0);
+  expect_snapshot_after_recovery();
+}
+
+TEST_P(SnapshotScenarioTest, LaterSwapOfARolledBackRecordKeepsTheStoredSnapshots) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_snapshot_that_the_owner_missed());
+  simulation->get_operator().limit_volume(*volume, 1000);
+  ASSERT_TRUE(simulation->run_for(15s));
+  ASSERT_EQ(cluster->monitor.read_record(*volume).limits().iops(), 1000);
+  expect_snapshot_after_recovery();
+}
+
+TEST_P(SnapshotScenarioTest, TakeoverFromARecordWithoutASnapshotIsRefused) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  const KeyValue entry = read_record_entry();
+  ASSERT_TRUE(create_snapshot());
+  roll_back_record(entry);
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_FALSE(run_command(Command::kAttach, *owner));
+  EXPECT_FALSE(write_block(*owner));
+  expect_snapshot_after_recovery();
+}
+
+TEST_P(SnapshotScenarioTest, SnapshotSurvivesTheLossOfEtcdAndTwoHosts) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  ASSERT_TRUE(create_snapshot());
+  for (Host* host : {owner, first_peer}) {
+    host->get_device().mark_damaged();
+    host->lose_host();
+  }
+  restore_backup({});
+  expect_snapshot_after_recovery();
+}
+
+TEST_P(SnapshotScenarioTest, MemberThatMissedTheRecordRetainsTheSnapshot) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  for (Host* host : {owner, first_peer}) host->get_key_values().set_reachable(false);
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(write_block(*owner));
+  check_recovery_after_healing();
+}
+
+TEST_P(SnapshotScenarioTest, SuccessorStampsASnapshotThatItsRecordLacks) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
+  for (Host* host : {owner, first_peer}) host->get_key_values().set_reachable(false);
+  ASSERT_TRUE(create_snapshot());
+  simulation->get_operator().send_command(Command::kFirstWrite, *volume, "");
+  EXPECT_TRUE(write_block(*first_peer));
+  check_recovery_after_healing();
+}
+
+TEST_P(SnapshotScenarioTest, SnapshotOfADetachedVolumeIsStampedByTheNextOwner) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(run_command(Command::kAttach, *first_peer));
+  EXPECT_TRUE(write_block(*first_peer));
+  check_recovery_after_healing();
+}
+
+TEST_P(SnapshotScenarioTest, DeletionOfTheLastSnapshotFreesItsVersions) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(15s));
+  Store& store = *first_peer->get_device().get_store();
+  ASSERT_GT(store.get_usage().retained_bytes, 0);
+  get_client().delete_snapshot(*volume, volume->record.snapshots(0));
+  ASSERT_TRUE(wait_for_client());
+  EXPECT_TRUE(cluster->run_until([&] { return store.get_usage().retained_bytes == 0; }, 30s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotScenarioTest, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace remora::sim
