@@ -135,6 +135,22 @@ TEST_P(SnapshotScenarioTest, DeletionOfTheLastSnapshotFreesItsVersions) {
   EXPECT_TRUE(cluster->run_until([&] { return store.get_usage().retained_bytes == 0; }, 30s));
 }
 
+TEST_P(SnapshotScenarioTest, GroupIsOfOneInstantOnASlowNetwork) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(5, [](Parameters& parameters) {
+    remove_random_delays(parameters);
+    parameters.volume_count = 3;
+    parameters.disk_bytes = 1024 * parameters.store.segment_bytes;
+    parameters.network.latency = {.min = 10us, .max = 50us, .outlier_probability = 0.05, .max_outlier = 8ms};
+    parameters.workload.max_sector_count = kSectorsPerBlock;
+    parameters.workload.max_queue_depth = 1;
+  }));
+  for (int round = 0; round < 60; ++round) {
+    for (int burst = 0; burst < 60; ++burst) cluster->schedule_bursts(40ms);
+    get_client().create_snapshots(cluster->monitor.list_live_volumes());
+    ASSERT_TRUE(wait_for_client());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotScenarioTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
