@@ -8,7 +8,7 @@ import pytest
 
 from tests.integration.test_partial_recovery import recover_metadata, replace_etcd
 from tests.support.cluster import MIB, CommandError
-from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
+from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest
 from tests.support.volume import Volume
 
 
@@ -99,3 +99,55 @@ def test_group_is_of_one_instant(cluster, second_host):
             is_finished.set()
     writer.result()
     assert data > 0
+
+
+def test_invalid_commands_are_refused_and_change_nothing(cluster):
+    guest, contents = create_history(cluster)
+    Volume(cluster, "unused", MIB)
+    open_snapshot(cluster, "db@s0")
+    for command, message in [
+            ("snapshot create db", "expected VOLUME@NAME"),
+            ("snapshot create db@a/b", "invalid snapshot name"),
+            ("snapshot create db@a db@b", "named twice"),
+            ("snapshot create unused@s0 db@s0", "'db@s0' already exists"),
+            ("snapshot create db@a missing@a", "does not exist"),
+            ("snapshot delete db@s0", "attached to host 'host1'"),
+            ("snapshot delete db@missing", "'db@missing' does not exist"),
+            ("snapshot attach db@s1 --host missing", "missing"),
+            ("volume rollback db@missing", "'db@missing' does not exist")]:
+        with pytest.raises(CommandError, match=message):
+            cluster.run(command)
+    assert [f"{entry['volume']}@{entry['name']}"
+            for entry in cluster.run("snapshot list")["snapshots"]] == list(contents)
+    guest.check_content()
+    check_snapshots(cluster, contents)
+
+
+def test_volume_has_128_snapshots_and_their_deletion_frees_the_space(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    contents = {}
+    for index in range(128):
+        cluster.run(f"snapshot create db@s{index}")
+        contents[f"db@s{index}"] = bytes(guest.expected)
+        guest.write(index % 16 * BLOCK_BYTES, 2 * BLOCK_BYTES)
+    with pytest.raises(CommandError, match="limit of 128 snapshots"):
+        cluster.run("snapshot create db@excess")
+    guest.volume.wait_for_status(lambda status: status["retained_bytes"] == 256 * BLOCK_BYTES,
+                                 "256 retained blocks")
+    kept = {name: contents.pop(name) for name in ("db@s0", "db@s77")}
+    for name in contents:
+        cluster.run(f"snapshot delete {name}")
+    guest.volume.wait_for_status(lambda status: status["retained_bytes"] == 34 * BLOCK_BYTES,
+                                 "17 retained blocks for each snapshot")
+    guest.volume.run("verify")
+    check_snapshots(cluster, kept)
+
+
+def test_snapshot_of_a_volume_that_was_never_attached_stays_empty(cluster):
+    volume = Volume(cluster, "db", MIB)
+    cluster.run("snapshot create db@empty")
+    Guest(volume).fill()
+    check_snapshots(cluster, {"db@empty": bytes(MIB)})
+    volume.run("detach")
+    cluster.run("volume rollback db@empty")
+    Guest(volume).check_content()

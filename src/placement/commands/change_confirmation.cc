@@ -164,6 +164,8 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
   // A recovery freezes the metadata before it takes the inventories. So if this read succeeds, they
   // include what the hosts have confirmed.
   void check_metadata() {
+    // The swap that follows compares the record.
+    if (kind_ == ChangeKind::kSnapshotsBase) return std::exchange(done_, {})(absl::OkStatus());
     context_.catalog.read_volume(
         VolumeId(volume_.record.id()),
         [self = shared_from_this(), done = std::exchange(done_, {})](const auto& current) mutable {
@@ -179,8 +181,6 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
         current->record.snapshots_version() >= volume_.record.snapshots_version()) {
       return absl::OkStatus();
     }
-    if (kind_ == ChangeKind::kSnapshotsBase)
-      return make_error(absl::AbortedError("etcd has lost data"));
     return absl::UnknownError(fmt::format(
         "a recovery of the metadata may have undone the {} of volume '{}'; repeat the command",
         is_deletion() ? "deletion" : "change", volume_.record.name()));

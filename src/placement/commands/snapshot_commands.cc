@@ -100,6 +100,9 @@ void SnapshotCommands::delete_snapshot(const proto::SnapshotRequest& request,
   const auto marked = std::make_shared<proto::Snapshot>();
   const auto mark = [request, marked,
                      id = context_.draw_id()](proto::VolumeRecord& record) -> absl::Status {
+    // A concurrent deletion may have freed the name for another snapshot.
+    if (marked->id() != 0 && metadata::find_snapshot(record, marked->id()) == nullptr)
+      return absl::OkStatus();
     REMORA_ASSIGN_OR_RETURN(*marked, metadata::get_snapshot(record, request.snapshot()));
     REMORA_RETURN_IF_ERROR(metadata::check_snapshot_is_detached(record, *marked));
     if (record.rollback_snapshot_id() == marked->id()) {
@@ -107,7 +110,7 @@ void SnapshotCommands::delete_snapshot(const proto::SnapshotRequest& request,
           fmt::format("the rollback of volume '{}' to snapshot '{}' has not finished",
                       record.name(), marked->name()));
     }
-    marked->set_deletion_id(id);
+    if (marked->deletion_id() == 0) marked->set_deletion_id(id);
     *metadata::find_mutable_snapshot(record, marked->id()) = *marked;
     return absl::OkStatus();
   };
@@ -124,7 +127,7 @@ void SnapshotCommands::remove_snapshot(const VersionedVolume& volume,
     const proto::Snapshot* current = metadata::find_snapshot(record, snapshot.id());
     if (current != nullptr && current->deletion_id() != snapshot.deletion_id()) {
       return absl::AbortedError(
-          fmt::format("another command is deleting snapshot '{}'",
+          fmt::format("a loss of etcd's data has undone the deletion of snapshot '{}'; repeat it",
                       metadata::format_snapshot_name(record.name(), snapshot.name())));
     }
     metadata::remove_snapshot(record, snapshot.id());

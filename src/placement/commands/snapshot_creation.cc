@@ -58,9 +58,12 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
   SnapshotCreation(Context context, const Lifetime& lifetime,
                    const proto::CreateSnapshotsRequest& request, CommandLimits limits,
                    ResultCallback<proto::SnapshotList> done)
-      : context_(context), lifetime_(lifetime), limits_(std::move(limits)), done_(std::move(done)) {
-    for (const proto::SnapshotName& name : request.snapshots())
-      parts_.push_back({name, (request.request_id() + (2 * parts_.size())) | 1});
+      : context_(context),
+        lifetime_(lifetime),
+        limits_(std::move(limits)),
+        request_id_(request.request_id()),
+        done_(std::move(done)) {
+    for (const proto::SnapshotName& name : request.snapshots()) parts_.push_back({name});
   }
 
   void start_attempt() {
@@ -74,10 +77,17 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
  private:
   struct Part {
     proto::SnapshotName name;
-    uint64_t snapshot_id = 0;
     VersionedVolume volume{};
     proto::StreamCut cut{};
+    // The `snapshots_version` before a transaction that etcd may have applied.
+    std::optional<uint64_t> base_version{};
   };
+
+  const proto::Snapshot* find_created_snapshot(const Part& part) const {
+    const auto& snapshots = part.volume.record.snapshots();
+    const auto snapshot = std::ranges::find(snapshots, request_id_, &proto::Snapshot::request_id);
+    return snapshot == snapshots.end() ? nullptr : &*snapshot;
+  }
 
   static ResultCallback<VersionedVolume> store_volume(Part& part, StatusCallback done) {
     return [&part, done = std::move(done)](const absl::StatusOr<VersionedVolume>& volume) mutable {
@@ -104,6 +114,10 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
 
   absl::Status check_part(const Part& part) const {
     const proto::VolumeRecord& record = part.volume.record;
+    if (part.base_version && part.base_version != record.snapshots_version()) {
+      return rpc::annotate_unknown_outcome(absl::AbortedError(
+          fmt::format("another command has changed the snapshots of volume '{}'", record.name())));
+    }
     REMORA_RETURN_IF_ERROR(limits_.check_permission(record));
     REMORA_RETURN_IF_ERROR(check_volume_id(record, part.name.volume_id()));
     REMORA_RETURN_IF_ERROR(metadata::check_record_is_proven(record));
@@ -118,9 +132,8 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
   }
 
   void prove_records() {
-    if (std::ranges::all_of(parts_, [](const Part& part) {
-          return metadata::find_snapshot(part.volume.record, part.snapshot_id) != nullptr;
-        })) {
+    if (std::ranges::all_of(
+            parts_, [this](const Part& part) { return find_created_snapshot(part) != nullptr; })) {
       return confirm_snapshots();
     }
     for (const Part& part : parts_) {
@@ -175,7 +188,8 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
     for (Part& part : parts_) {
       proto::VolumeRecord next = part.volume.record;
       proto::Snapshot snapshot;
-      snapshot.set_id(part.snapshot_id);
+      snapshot.set_id(context_.draw_id());
+      snapshot.set_request_id(request_id_);
       snapshot.set_name(part.name.name());
       snapshot.set_sequence(part.cut.sequence());
       snapshot.set_size_bytes(next.size_bytes());
@@ -193,6 +207,8 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
         limits_.deadline, std::move(transaction), [self = shared_from_this()](const auto& result) {
           if (result.ok() && !result->is_applied)
             return self->retry_attempt(absl::AbortedError("a volume's record keeps changing"));
+          for (Part& part : self->parts_)
+            part.base_version = part.volume.record.snapshots_version();
           if (result.ok() || self->limits_.deadline.check().ok()) return self->start_attempt();
           self->done_(rpc::annotate_unknown_outcome(result.status()));
         });
@@ -218,9 +234,8 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
   void send_result() {
     proto::SnapshotList list;
     for (const Part& part : parts_) {
-      const proto::VolumeRecord& record = part.volume.record;
       proto::SnapshotStatus& status = *list.add_snapshots() =
-          describe_snapshot(record, *metadata::find_snapshot(record, part.snapshot_id));
+          describe_snapshot(part.volume.record, *find_created_snapshot(part));
       status.set_retained_bytes(0);
     }
     done_(std::move(list));
@@ -229,6 +244,7 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
   Context context_;
   const Lifetime& lifetime_;
   const CommandLimits limits_;
+  const uint64_t request_id_;
   ResultCallback<proto::SnapshotList> done_;
   std::vector<Part> parts_;
   uint32_t hold_timeout_ms_ = kFirstHoldTimeoutMs;
