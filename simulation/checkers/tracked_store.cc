@@ -23,6 +23,9 @@ class TrackedStore::TrackedReplica final : public Replica {
   uint64_t estimate_live_bytes() const override { return replica_.estimate_live_bytes(); }
   const BlockSet& get_damaged_blocks() const override { return replica_.get_damaged_blocks(); }
   uint64_t estimate_retained_bytes() const override { return replica_.estimate_retained_bytes(); }
+  std::map<Sequence, uint64_t> estimate_snapshot_bytes() const override {
+    return replica_.estimate_snapshot_bytes();
+  }
   std::vector<BlockVersion> get_damaged_versions() const override {
     return replica_.get_damaged_versions();
   }

@@ -116,6 +116,7 @@ class ModelRun {
         EXPECT_EQ(replica->get_data_chunks(), history.current.get_data_chunks());
         EXPECT_EQ(replica->estimate_retained_bytes(),
                   history.current.count_retained_blocks() * kBlockBytes);
+        EXPECT_EQ(replica->estimate_snapshot_bytes(), history.current.compute_snapshot_bytes());
       }
       retained_blocks += history.current.count_retained_blocks();
       stored_blocks += history.current.count_stored_blocks();
@@ -310,10 +311,8 @@ class ModelRun {
                         static_cast<uint32_t>(run.block_count),
                         run.is_zero ? RecordKind::kZero : RecordKind::kData,
                         AttachmentId()};
-    if (get_stamp(sequence + 1) == sequence) {
-      if (random_.draw_boolean(0.5)) return;  // The replica misses the record.
-      header = {.epoch = history.epoch, .sequence = sequence, .kind = RecordKind::kSnapshot};
-    }
+    // The replica misses half of the snapshots' last records.
+    if (get_stamp(sequence + 1) == sequence && random_.draw_boolean(0.5)) return;
     header.set_snapshot_stamp(get_stamp(sequence));
     if (random_.draw_boolean(0.01)) {
       header = {.epoch = history.epoch, .sequence = sequence, .kind = RecordKind::kRelease};

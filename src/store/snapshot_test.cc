@@ -57,8 +57,6 @@ TEST_F(SnapshotTest, StampReplacesAMissedSnapshotRecord) {
 }
 
 TEST_F(SnapshotTest, UncommittedRecordsCreateNoSnapshot) {
-  ASSERT_EQ(append_record(get_replica(), make_header(0, 0, RecordKind::kSnapshot), [](IoError) {}),
-            IoError::kNone);
   stamp = ++last_sequence;
   ASSERT_EQ(append_record(get_replica(), make_header(0, 1, RecordKind::kData), [](IoError) {}),
             IoError::kNone);

@@ -78,7 +78,6 @@ struct ReplicaModel {
     std::erase_if(tail, [&](const auto& key) {
       if (key.first != epoch || key.second > through) return false;
       add_snapshot(records.at(key).get_snapshot_stamp());
-      if (records.at(key).kind == RecordKind::kSnapshot) add_snapshot(key.second);
       write_run(records.at(key).first_block, records.at(key).block_count, key.second);
       for (SequenceSet& sequences : coverage) sequences.add(key.second, key.second + 1);
       return true;
@@ -95,6 +94,14 @@ struct ReplicaModel {
       std::erase_if(retained,
                     [&](const BlockVersion& old) { return get_chunk(old.block).value() == chunk; });
     }
+  }
+
+  std::map<Sequence, uint64_t> compute_snapshot_bytes() const {
+    std::map<Sequence, uint64_t> sizes_bytes;
+    for (const auto& [block, version] : retained) {
+      if (!is_zero_version(version)) sizes_bytes[*snapshots.lower_bound(version)] += kBlockBytes;
+    }
+    return sizes_bytes;
   }
 
   uint64_t count_retained_blocks() const {

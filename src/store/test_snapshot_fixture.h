@@ -9,7 +9,11 @@ class SnapshotFixture : public StoreFixture {
  protected:
   SnapshotFixture() : StoreFixture(128) {}
 
-  Sequence create_snapshot() { return stamp = write_version(0, 0, RecordKind::kSnapshot); }
+  Sequence create_snapshot() {
+    write_version(0, 0, RecordKind::kRelease);
+    get_replica().merge_snapshots({{last_sequence}, Sequence()});
+    return stamp = last_sequence;
+  }
 
   void delete_snapshot(Sequence snapshot) {
     const auto sequences = get_replica().get_snapshots().get_sequences();

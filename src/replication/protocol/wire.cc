@@ -43,8 +43,6 @@ absl::Status check_record_header(const RecordHeader& header, uint64_t chunk_coun
     case RecordKind::kRelease:
       if (header.first_block == BlockIndex() && header.block_count == 0) return absl::OkStatus();
       return absl::InvalidArgumentError("release record has a block range");
-    case RecordKind::kSnapshot:  // No owner sends it.
-      break;
   }
   return absl::InvalidArgumentError(
       fmt::format("record kind={} is unknown", static_cast<uint32_t>(header.kind)));

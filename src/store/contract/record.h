@@ -10,10 +10,9 @@
 namespace remora {
 
 enum class RecordKind : uint32_t {
-  kData = 1,      // 1 to kMaxTransferBlocks blocks inside one chunk.
-  kZero = 2,      // 1 to kMaxZeroBlocks blocks, in any number of chunks.
-  kRelease = 3,   // No blocks. The last record of its epoch.
-  kSnapshot = 4,  // No blocks. Its sequence becomes a snapshot when it commits.
+  kData = 1,     // 1 to kMaxTransferBlocks blocks inside one chunk.
+  kZero = 2,     // 1 to kMaxZeroBlocks blocks, in any number of chunks.
+  kRelease = 3,  // No blocks. The last record of its epoch.
 };
 
 inline constexpr uint64_t kMaxZeroBlocks = 256 * kBlocksPerChunk;
@@ -29,8 +28,8 @@ struct RecordHeader {
   uint32_t get_data_block_count() const { return kind == RecordKind::kData ? block_count : 0; }
   bool is_write() const { return kind == RecordKind::kData || kind == RecordKind::kZero; }
 
-  // The *stamp* is the sequence of the last kSnapshot record before this one, or zero. It tells a
-  // replica that missed that record which versions to retain. A release has none.
+  // The *stamp* is the last snapshot before this record, or zero. It tells a replica that does not
+  // know that snapshot which versions to retain. A release has none.
   Sequence get_snapshot_stamp() const {
     return Sequence(kind == RecordKind::kRelease ? 0 : successor_id.value());
   }

@@ -11,8 +11,8 @@ namespace remora {
 // The end of the interval after the last snapshot. No record has this sequence.
 inline constexpr Sequence kEndOfStream(std::numeric_limits<uint64_t>::max());
 
-// What is known about a volume's snapshots. A snapshot is the sequence of a committed kSnapshot
-// record, and contains each block's highest version up to that sequence. The snapshots divide the
+// What is known about a volume's snapshots. A snapshot is a committed sequence, and
+// contains each block's highest version up to that sequence. The snapshots divide the
 // stream into *intervals*, each of which ends with a snapshot or with kEndOfStream.
 //
 // A sequence up to `decided_through` that is not listed is *deleted*, permanently. An unlisted one

@@ -27,6 +27,7 @@
 //    its version is at least Coverage::find_last_gap(chunk, snapshot).
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -117,6 +118,8 @@ class Replica {
   virtual uint64_t estimate_live_bytes() const = 0;
   // The part of that which is not current, as of the last checkpoint.
   virtual uint64_t estimate_retained_bytes() const = 0;
+  // Divides that by the oldest snapshot that contains each version. Omits snapshots without any.
+  virtual std::map<Sequence, uint64_t> estimate_snapshot_bytes() const = 0;
   // The current and retained versions that failed verification in a read, in cleaning or in a
   // scrub, in ascending order. A mark ends when its version is repaired or no longer kept.
   virtual std::vector<BlockVersion> get_damaged_versions() const = 0;
@@ -142,8 +145,7 @@ class Replica {
   virtual void mark_promoted() = 0;
   // Applies the tail records of `epoch` up to `through`: a block takes the record's version if
   // that is higher, and every chunk's coverage gains the sequence. Runs for every write, and starts
-  // no disk write by itself. A record first adds its stamp to the snapshots, and a kSnapshot record
-  // also its sequence, unless they are deleted.
+  // no disk write by itself. A record first adds its stamp to the snapshots, unless it is deleted.
   virtual void commit(Epoch epoch, Sequence through) = 0;
   // commit(epoch, end), then drops the remaining tail records of `epoch`.
   virtual void end_epoch(Epoch epoch, Sequence end) = 0;

@@ -52,6 +52,20 @@ void set_history_bit(HistoryChange& change, PageIndex page, bool has_row) {
 
 }  // namespace
 
+void ReplicaHistory::add_retained_block(Sequence version) {
+  ++retained_block_count;
+  ++interval_block_counts[snapshots.get_interval_end(version)];
+}
+
+// A snapshot that the replica has learned late may have split the interval that counts the block.
+void ReplicaHistory::remove_retained_block(Sequence version) {
+  --retained_block_count;
+  const auto has_blocks = [](const auto& interval) { return interval.second != 0; };
+  auto interval = std::find_if(interval_block_counts.lower_bound(version),
+                               interval_block_counts.end(), has_blocks);
+  if (interval != interval_block_counts.end()) --interval->second;
+}
+
 absl::Status HistoryMerger::merge_changes(std::span<HistoryChange* const> changes) {
   while (!changes.empty()) {
     std::vector<PageId> ids;
@@ -161,8 +175,10 @@ void HistoryMerger::count_candidate(const HistoryChange& change, const Candidate
       candidate.source == Source::kDelta ? Address() : candidate.entry.address;
   const int old_count = old_address == Address() ? 0 : 1;
   const int new_count = new_address == Address() ? 0 : 1;
-  change.replica->retained_block_count +=
-      new_count - (candidate.source == Source::kHistory ? old_count : 0);
+  const int old_retained_count = candidate.source == Source::kHistory ? old_count : 0;
+  if (new_count > old_retained_count) change.replica->add_retained_block(candidate.entry.version);
+  if (new_count < old_retained_count)
+    change.replica->remove_retained_block(candidate.entry.version);
   rows_.add_replica_blocks(change.replica_key, new_count - old_count);
   if (old_address == new_address) return;
   if (old_count > 0) segment_changes_.free_block(old_address);

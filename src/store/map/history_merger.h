@@ -1,17 +1,25 @@
 #pragma once
 
+#include <map>
+
 #include "store/format/segment_summary.h"
 #include "store/format/version_runs.h"
 
 namespace remora::store {
 
-// What a checkpoint needs to merge one replica's history. It updates the last two fields.
+// What a checkpoint needs to merge one replica's history. It updates all fields but the first.
 struct ReplicaHistory {
   SnapshotSet snapshots;
   // The *sweep* visits each history row, to free the versions of deleted snapshots. It continues at
   // this chunk. kNoChunk if none is running.
   ChunkIndex sweep_chunk = kNoChunk;
   uint64_t retained_block_count = 0;  // The entries with data in the history rows.
+  // Divides that count by version. A key is the end of a snapshot interval, present or former.
+  std::map<Sequence, uint64_t> interval_block_counts;
+
+  // These two count an entry with data and that version.
+  void add_retained_block(Sequence version);
+  void remove_retained_block(Sequence version);
 };
 
 // What the merge of one chunk's pages leaves to its history.

@@ -33,6 +33,9 @@ class LogReplica final : public Replica {
   uint64_t estimate_live_bytes() const override {
     return state_.get_map().estimate_live_blocks() * kBlockBytes;
   }
+  std::map<Sequence, uint64_t> estimate_snapshot_bytes() const override {
+    return state_.estimate_snapshot_bytes();
+  }
   uint64_t estimate_retained_bytes() const override {
     return state_.get_retained_block_count() * kBlockBytes;
   }

@@ -71,7 +71,6 @@ bool ReplicaState::is_valid_append(const RecordHeader& header, size_t checksum_c
     case RecordKind::kZero:
       return is_valid_range(header.first_block, header.block_count, kMaxZeroBlocks);
     case RecordKind::kRelease:
-    case RecordKind::kSnapshot:
       return true;
   }
   return false;

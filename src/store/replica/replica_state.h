@@ -103,6 +103,9 @@ class ReplicaState {
   const std::string& get_label() const { return label_; }
   const DamageMarks& get_damage() const { return damage_; }
   const SnapshotSet& get_snapshots() const { return snapshots_.get_set(); }
+  std::map<Sequence, uint64_t> estimate_snapshot_bytes() const {
+    return snapshots_.estimate_snapshot_bytes();
+  }
   uint64_t get_retained_block_count() const { return snapshots_.get_retained_block_count(); }
   const TailRecord* find_tail_record(Epoch epoch, Sequence sequence) const;
   // Sets TailRecord::verified_epoch, unless the record with `header` has left the tail.

@@ -36,12 +36,29 @@ ReplicaHistory SnapshotState::freeze_history() {
   if (history_.sweep_chunk == kNoChunk && std::exchange(is_sweep_requested_, false)) {
     history_.sweep_chunk = ChunkIndex();
   }
+  // A deletion joins two intervals. Without a later snapshot, the sweep empties the interval.
+  for (const auto& [end, block_count] : std::exchange(history_.interval_block_counts, {})) {
+    const Sequence snapshot = get_set().get_interval_end(end);
+    if (block_count != 0)
+      history_.interval_block_counts[snapshot == kEndOfStream ? end : snapshot] += block_count;
+  }
   return history_;
+}
+
+std::map<Sequence, uint64_t> SnapshotState::estimate_snapshot_bytes() const {
+  std::map<Sequence, uint64_t> sizes_bytes;
+  for (const auto& [end, block_count] : history_.interval_block_counts) {
+    const Sequence snapshot = get_set().get_interval_end(end);
+    if (snapshot != kEndOfStream && block_count != 0)
+      sizes_bytes[snapshot] += block_count * kBlockBytes;
+  }
+  return sizes_bytes;
 }
 
 void SnapshotState::apply_merged_history(const ReplicaHistory& merged) {
   history_.sweep_chunk = merged.sweep_chunk;
   history_.retained_block_count = merged.retained_block_count;
+  history_.interval_block_counts = merged.interval_block_counts;
 }
 
 void SnapshotState::encode_frozen_state(proto::ReplicaCheckpoint& message) const {
@@ -54,6 +71,11 @@ void SnapshotState::encode_merged_history(const ReplicaHistory& merged,
     message.add_snapshots(snapshot.value());
   message.set_snapshots_decided_through(merged.snapshots.get_decided_through().value());
   message.set_retained_blocks(merged.retained_block_count);
+  for (const auto& [end, block_count] : merged.interval_block_counts) {
+    proto::ReplicaCheckpoint::Interval& interval = *message.add_intervals();
+    interval.set_end(end.value());
+    interval.set_retained_blocks(block_count);
+  }
   if (merged.sweep_chunk != kNoChunk) message.set_history_sweep_chunk(merged.sweep_chunk.value());
 }
 
@@ -64,6 +86,8 @@ void SnapshotState::decode_state(const proto::ReplicaCheckpoint& message) {
   if (message.has_history_sweep_chunk())
     history_.sweep_chunk = ChunkIndex(message.history_sweep_chunk());
   history_.retained_block_count = message.retained_blocks();
+  for (const proto::ReplicaCheckpoint::Interval& interval : message.intervals())
+    history_.interval_block_counts[Sequence(interval.end())] = interval.retained_blocks();
   is_sweep_requested_ = message.is_history_sweep_requested();
 }
 

@@ -14,12 +14,12 @@ class SnapshotState {
 
   const SnapshotSet& get_set() const { return history_.snapshots; }
   uint64_t get_retained_block_count() const { return history_.retained_block_count; }
+  std::map<Sequence, uint64_t> estimate_snapshot_bytes() const;
   bool is_sweep_pending() const { return is_sweep_requested_ || history_.sweep_chunk != kNoChunk; }
 
   void apply_committed_record(const RecordHeader& header) {
     if (header.get_snapshot_stamp() != Sequence())
       history_.snapshots.add_snapshot(header.get_snapshot_stamp());
-    if (header.kind == RecordKind::kSnapshot) history_.snapshots.add_snapshot(header.sequence);
   }
   bool is_valid(const SnapshotSetEntry& entry) const {
     return entry.first_index == 0 || entry.first_index == parts_.size();
