@@ -123,6 +123,24 @@ TEST_P(SnapshotScenarioTest, SnapshotOfADetachedVolumeIsStampedByTheNextOwner) {
   check_recovery_after_healing();
 }
 
+TEST_P(SnapshotScenarioTest, MemberThatMissedADetachAndItsSnapshotServesIt) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  simulation->get_operator().send_command(Command::kDetach, *volume, "");
+  const Replica& replica = *first_peer->get_device().get_store()->get_replicas().front();
+  ASSERT_TRUE(cluster->run_until([&] { return replica.get_release().epoch != Epoch(); }, 5s));
+  partition_hosts({owner}, {first_peer});
+  first_peer->get_key_values().set_reachable(false);
+  ASSERT_TRUE(cluster->run_until([&] { return !volume->record.has_attachment(); }, 10s));
+  ASSERT_TRUE(create_snapshot());
+  stop_placement();
+  ASSERT_LT(replica.get_commit_point(), Sequence(volume->record.snapshot_stamp()));
+  for (Host* host : {owner, second_peer}) host->get_process().crash();
+  first_peer->get_key_values().set_reachable(true);
+  get_client().read_snapshot(*volume, volume->record.snapshots(0));
+  EXPECT_TRUE(wait_for_client());
+  EXPECT_GT(cluster->environment.counters["snapshot: read"], 0);
+}
+
 TEST_P(SnapshotScenarioTest, DeletionOfTheLastSnapshotFreesItsVersions) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   ASSERT_TRUE(create_snapshot());
@@ -140,7 +158,8 @@ TEST_P(SnapshotScenarioTest, GroupIsOfOneInstantOnASlowNetwork) {
     remove_random_delays(parameters);
     parameters.volume_count = 3;
     parameters.disk_bytes = 1024 * parameters.store.segment_bytes;
-    parameters.network.latency = {.min = 10us, .max = 50us, .outlier_probability = 0.05, .max_outlier = 8ms};
+    parameters.network.latency = {
+        .min = 10us, .max = 50us, .outlier_probability = 0.05, .max_outlier = 8ms};
     parameters.workload.max_sector_count = kSectorsPerBlock;
     parameters.workload.max_queue_depth = 1;
   }));

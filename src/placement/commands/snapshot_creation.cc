@@ -15,9 +15,9 @@ namespace {
 
 constexpr Duration kCutTimeout = 5s;
 constexpr Duration kMaxRetryDelay = 20ms;
-// Each attempt doubles the timeout, so that a slow network delays guests rather than fails.
+// Each failed cut doubles the timeout. A hold also delays a migration, whose pause is 50 ms.
 constexpr uint32_t kFirstHoldTimeoutMs = 10;
-constexpr uint32_t kMaxHoldTimeoutMs = 320;
+constexpr uint32_t kMaxHoldTimeoutMs = 40;
 
 absl::Status validate_request(const proto::CreateSnapshotsRequest& request) {
   if (request.snapshots().empty() || request.snapshots_size() > metadata::kMaxSnapshotGroupSize) {

@@ -219,6 +219,30 @@ void Member::cache_stored_record() {
   snapshots_version_ = stored.record().snapshots_version();
 }
 
+// The last records of a detached volume may stay in the tail, where no snapshot read sees them.
+void Member::commit_snapshot_records(const proto::VolumeRecord& record) {
+  if (replica_.get_commit_point() >= Sequence(record.snapshot_stamp()) ||
+      remora::has_lost_writes(load_record(replica_), replica_.get_commit_point(), record)) {
+    return;
+  }
+  for (const EpochTail& tail : replica_.get_tails()) {
+    const auto end = std::ranges::find(record.ends(), tail.epoch.value(), &proto::EpochEnd::epoch);
+    if (end == record.ends().end()) continue;
+    store_commit_epoch(replica_, tail.epoch);
+    replica_.commit(tail.epoch, Sequence(end->sequence()));
+  }
+}
+
+bool Member::claim_record_refresh(Sequence snapshot) {
+  const Instant now = context_.host.loop.get_time();
+  if (now < next_refresh_time_ ||
+      (replica_.get_snapshots().contains(snapshot) && replica_.get_commit_point() >= snapshot)) {
+    return false;
+  }
+  next_refresh_time_ = now + 1s;
+  return true;
+}
+
 // Stores the record as a boot does.
 void Member::store_settings(const proto::VolumeRecord& record, Revision revision,
                             StatusCallback done) {
@@ -244,6 +268,7 @@ void Member::store_settings(const proto::VolumeRecord& record, Revision revision
         rpc::kConfirmationPending,
         fmt::format("the replica's stored record outranks revision {}", revision)));
   }
+  commit_snapshot_records(record);
   replica_.flush([done = std::move(done)](IoError error) mutable {
     done(error == IoError::kNone ? absl::OkStatus() : convert_to_status(error));
   });
@@ -341,6 +366,8 @@ void Member::handle_inspect(rpc::Responder responder) {
   response.set_has_live_owner(context_.host.loop.get_time() < last_heartbeat_time_ + kOwnerSilence);
   response.set_live_bytes(replica_.estimate_live_bytes());
   response.set_retained_bytes(replica_.estimate_retained_bytes());
+  for (const auto& [snapshot, size_bytes] : replica_.estimate_snapshot_bytes())
+    (*response.mutable_snapshot_retained_bytes())[snapshot.value()] = size_bytes;
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
   const proto::VersionedRecord stored = load_record(replica_);

@@ -57,6 +57,9 @@ class Member {
   void handle_read_tail(const proto::ReadTailRequest& request, rpc::Responder responder);
   void handle_fill(const proto::FillRequest& request, rpc::Responder responder);
   void handle_snapshot_read(const proto::ReadSnapshotRequest& request, rpc::Responder responder);
+  // True, at most once a second, if etcd's record may let the replica serve `snapshot`. A detached
+  // volume has no owner that would send it.
+  bool claim_record_refresh(Sequence snapshot);
   // `record` is from etcd. Succeeds once the durable label has its settings.
   void store_settings(const proto::VolumeRecord& record, Revision revision, StatusCallback done);
   void handle_inspect(rpc::Responder responder);
@@ -72,6 +75,7 @@ class Member {
   void report_damaged_version(BlockIndex block, rpc::Responder responder);
   void read_extents(const ReadQuery& query, Sequence commit_point, rpc::Responder responder);
   void cache_stored_record();
+  void commit_snapshot_records(const proto::VolumeRecord& record);
   void close_epochs(const proto::HeartbeatRequest& request);
   void trim_spare(Sequence through);
   ReplicaReport make_report() const;
@@ -86,6 +90,7 @@ class Member {
   proto::Successor direct_successor_;  // Of the stored record.
   uint64_t snapshots_version_;         // Of the stored record.
   Instant last_heartbeat_time_ = context_.host.loop.get_time();
+  Instant next_refresh_time_ = Instant::min();
   Epoch commit_epoch_;  // Of the last commit point in this boot.
   Sequence trimmed_through_;
   int outdated_heartbeat_count_ = 0;  // Consecutive ones.

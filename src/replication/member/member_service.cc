@@ -71,7 +71,12 @@ void MemberService::add_handlers() {
   });
   server_.add_handler(rpc::kReadSnapshot, [this](const auto& request, rpc::Responder responder) {
     if (Member* member = find_member(decode_address(request.replica()), responder)) {
+      const bool needs_record =
+          request.kind() != proto::ReadSnapshotRequest::KIND_CURRENT_LISTING &&
+          member->claim_record_refresh(Sequence(request.sequence()));
       member->handle_snapshot_read(request, std::move(responder));
+      if (needs_record)
+        store_settings(decode_address(request.replica()), 0, [](const absl::Status&) {});
     }
   });
   server_.add_handler(rpc::kProbeDevice, [this](const auto& request, rpc::Responder responder) {

@@ -8,7 +8,7 @@ namespace {
 
 // How long the placement service has to record a cut. Safety does not depend on it.
 constexpr Duration kCutLifetime = 10s;
-constexpr Duration kMaxHoldTimeout = 1s;
+constexpr Duration kMaxHoldTimeout = 40ms;
 
 }  // namespace
 
