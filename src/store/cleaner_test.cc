@@ -48,6 +48,22 @@ class CleanerTest : public StoreFixture {
   uint64_t get_footprint_bytes() { return disk.get_image().get_allocated_bytes(); }
 };
 
+// Only the cleaner reclaims garbage.
+class SequentialCleanerTest : public CleanerTest {
+ protected:
+  explicit SequentialCleanerTest(uint64_t segment_count = kSegmentCount)
+      : CleanerTest(segment_count) {
+    options.can_recycle_segments = false;
+  }
+};
+
+// The parameter is `can_recycle_segments`.
+class OverwriteTest : public CleanerTest, public testing::WithParamInterface<bool> {
+ protected:
+  OverwriteTest() { options.can_recycle_segments = GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(Recycling, OverwriteTest, testing::Bool());
+
 TEST_F(CleanerTest, FootprintStaysBoundedUnderOverwrites) {
   constexpr uint64_t kBlockCount = kCapacityBlocks / 8;
   for (uint64_t count = 0; count < 3 * kCapacityBlocks; ++count) {
@@ -58,7 +74,7 @@ TEST_F(CleanerTest, FootprintStaysBoundedUnderOverwrites) {
 }
 
 // L1
-TEST_F(CleanerTest, KeepsBlocksThatItCannotRead) {
+TEST_F(SequentialCleanerTest, KeepsBlocksThatItCannotRead) {
   constexpr uint64_t kBlockCount = kCapacityBlocks / 8;
   disk.get_options().read_failure_probability = 0.2;
   for (uint64_t count = 0; count < kCapacityBlocks / 3; ++count)
@@ -70,7 +86,7 @@ TEST_F(CleanerTest, KeepsBlocksThatItCannotRead) {
   expect_all_blocks_readable();
 }
 
-TEST_F(CleanerTest, KeepsUpWithOverwritesAtSeventyPercent) {
+TEST_P(OverwriteTest, KeepsUpWithOverwritesAtSeventyPercent) {
   constexpr uint64_t kBlockCount = kCapacityBlocks * 7 / 10;
   for (uint64_t block = 0; block < kBlockCount; ++block) ASSERT_EQ(write(block, 1), IoError::kNone);
   for (uint64_t count = 0; count < kCapacityBlocks; ++count) {
@@ -99,7 +115,7 @@ TEST_F(CleanerTest, CleansSegmentsOfFormatVersionTwo) {
   expect_all_blocks_readable();
 }
 
-TEST_F(CleanerTest, SlowsWriterDownInsteadOfRefusingIt) {
+TEST_P(OverwriteTest, SlowsWriterDownInsteadOfRefusingIt) {
   constexpr uint64_t kBlockCount = kCapacityBlocks * 7 / 10;
   map_state.max_latency = 10ms;
   for (uint64_t block = 0; block < kBlockCount; block += 8)
@@ -260,7 +276,7 @@ TEST_F(CleanerTest, SlowReadKeepsItsSegmentFromReuse) {
 }
 
 // The smallest store that cleans in full rounds, with one segment of log per checkpoint.
-class LargeStoreCleanerTest : public CleanerTest {
+class LargeStoreCleanerTest : public SequentialCleanerTest {
  protected:
   static constexpr uint64_t kLargeSegmentCount = 2048;
   static constexpr uint64_t kSegmentBlocks = kMinSegmentBytes / kBlockBytes;
@@ -268,7 +284,7 @@ class LargeStoreCleanerTest : public CleanerTest {
   static constexpr uint64_t kExtentCount =
       kLargeSegmentCount * kSegmentBlocks * 8 / 10 / kWriteBlocks;
 
-  LargeStoreCleanerTest() : CleanerTest(kLargeSegmentCount) {
+  LargeStoreCleanerTest() : SequentialCleanerTest(kLargeSegmentCount) {
     options.is_thin = false;
     options.map_cache_bytes = 16 * kKiB;
     map_state.read_delay = 20ms;  // Cleaning waits for the map, and writes do not.
@@ -357,13 +373,13 @@ class SlowEventLoop final : public EventLoop {
   EventLoop& loop_;
 };
 
-class SaturatedThreadCleanerTest : public CleanerTest {
+class SaturatedThreadCleanerTest : public SequentialCleanerTest {
  protected:
   static constexpr uint64_t kDiskSegmentCount = 2048;
   static constexpr uint64_t kBlockCount =
       kDiskSegmentCount * kMinSegmentBytes / kBlockBytes * 7 / 10;
 
-  SaturatedThreadCleanerTest() : CleanerTest(kDiskSegmentCount) {
+  SaturatedThreadCleanerTest() : SequentialCleanerTest(kDiskSegmentCount) {
     loop = &slow_loop;
     options.is_thin = false;
     options.segment_bytes = 2 * kMiB;

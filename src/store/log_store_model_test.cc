@@ -58,6 +58,7 @@ class ModelRun {
       : test_(seed, 96 >> (seed % 3)),
         random_(test_.scheduler.get_random()),
         snapshot_period_(snapshot_period) {
+    test_.options.is_thin = seed % 2 == 0;
     test_.options.checkpoint_interval_bytes = random_.draw_log_uniform(64 * kKiB, 2 * kMiB);
     test_.options.checkpoint_delay = random_.draw_log_uniform(5ms, 1s);
     test_.options.map_cache_bytes = random_.draw_element<uint64_t>({0, 8 * kKiB, kMiB});
@@ -67,6 +68,7 @@ class ModelRun {
   }
 
   TestStore& get_test() { return test_; }
+  uint64_t get_recycled_bytes() const { return recycled_bytes_; }  // Until the last crash.
 
   // Stops early at a crash.
   void run_operations(int operation_count) {
@@ -84,6 +86,7 @@ class ModelRun {
 
   void restart_and_check(sim::CrashKind kind, bool converts_pages_to_rows = false) {
     const StoreWatermark before = test_.store->get_watermark();
+    recycled_bytes_ += test_.store->get_activity().recycled_bytes;
     test_.crash(kind);
     pending_count_ = 0;
     if (converts_pages_to_rows) convert_pages_to_rows(test_.map_state);
@@ -533,6 +536,7 @@ class ModelRun {
   std::list<History> histories_;
   ReplicaId last_id_;
   int pending_count_ = 0;
+  uint64_t recycled_bytes_ = 0;
 };
 
 // --gtest_random_seed=N selects other seeds.
@@ -544,6 +548,8 @@ INSTANTIATE_TEST_SUITE_P(SnapshotPeriods, LogStoreModelTest, testing::Values(0, 
                          testing::PrintToStringParamName());
 
 TEST_P(LogStoreModelTest, MatchesModelAcrossRepeatedCrashes) {
+  uint64_t thin_recycled_bytes = 0;
+  uint64_t preallocated_recycled_bytes = 0;
   for (uint64_t seed = get_first_seed(); seed < get_first_seed() + 12 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     ModelRun run(seed, GetParam());
@@ -558,7 +564,11 @@ TEST_P(LogStoreModelTest, MatchesModelAcrossRepeatedCrashes) {
     }
     run.run_operations(1000);
     run.check_idle_store();
+    (test.options.is_thin ? thin_recycled_bytes : preallocated_recycled_bytes) +=
+        run.get_recycled_bytes();
   }
+  EXPECT_GT(thin_recycled_bytes, 0);
+  EXPECT_GT(preallocated_recycled_bytes, 0);
 }
 
 TEST_P(LogStoreModelTest, MatchesModelWhilePagesAreConverted) {

@@ -262,7 +262,8 @@ TEST_F(SnapshotTest, OverwriteDoesNotReadTheHistory) {
     write_version(0, 2);
     create_snapshot();
     run_checkpoint();
-    EXPECT_EQ(map_state.read_count, 0);
+    // The summary of the log's segment, once it exists.
+    EXPECT_EQ(map_state.read_count, count == 0 ? 0 : 1);
   }
   EXPECT_EQ(get_retained_block_count(), 8);
 }

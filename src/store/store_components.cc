@@ -18,12 +18,14 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                  cleaner.schedule_cleaning();
                }),
       pool(device, geometry, segments, [this] { cleaner.schedule_cleaning(); }),
+      recycler(device, geometry, segments, trigger),
       pages(geometry),
       cache(device, pages,
             options.map_cache_bytes.value_or(
                 choose_map_cache_bytes(geometry.get_block_count() * kBlockBytes))),
       merger(geometry, pages),
-      log(device, geometry, segments, trigger, memory, [this] { attester.schedule_attestation(); }),
+      log(device, geometry, segments, recycler, trigger, memory,
+          [this] { attester.schedule_attestation(); }),
       attester(device, log),
       extent_writer(device, geometry, segments, trigger),
       replicas(device, {.geometry = geometry,
@@ -39,6 +41,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
       verifier(replicas, mutations, reader),
       checkpointer(device, geometry, segments, trigger, cache, merger, log, replicas,
                    [this] {
+                     recycler.handle_checkpoint(checkpointer.get_durable_checkpoint());
                      pool.schedule_maintenance();
                      cleaner.schedule_cleaning();
                    }),

@@ -31,6 +31,7 @@ struct StoreComponents {
   CheckpointTrigger trigger;
   SegmentTable segments;
   SegmentPool pool;
+  SegmentRecycler recycler;
   PageStorage pages;
   PageCache cache;
   MapMerger merger;

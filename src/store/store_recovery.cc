@@ -45,6 +45,7 @@ bool replay_record(const Geometry& geometry, const LogRecord& record, SegmentTab
   if (run != nullptr && run->address != Address()) {
     retain_segment(segments, geometry.get_segment(run->address));
   }
+  if (record.is_external) retain_segment(segments, geometry.get_segment(record.address));
   state->apply(record);
   return true;
 }

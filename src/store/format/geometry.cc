@@ -31,6 +31,7 @@ absl::StatusOr<Geometry> make_geometry(uint64_t disk_bytes, uint64_t segment_byt
       .checkpoint_interval_blocks = divide_rounding_up(interval_bytes, kBlockBytes),
       .max_delta_work = std::min(8 * options.checkpoint_interval_bytes, disk_bytes) / kBlockBytes,
       .is_thin = options.is_thin,
+      .can_recycle_segments = options.can_recycle_segments,
       .max_lent_segments =
           options.can_lend_segments ? disk_bytes / segment_bytes / kLentCapacityDivisor : 0};
 }

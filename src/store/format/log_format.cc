@@ -5,6 +5,8 @@
 namespace remora::store {
 namespace {
 
+constexpr uint16_t kExternalFlag = 0x8000;  // In `entry_type`.
+
 struct RecordPrefix {
   ReplicaKey replica_key = 0;
   uint16_t entry_type = 0;
@@ -13,6 +15,10 @@ struct RecordPrefix {
 
 Bytes view_entry(const LogEntry& entry) {
   return std::visit([](const auto& alternative) { return view_struct(alternative); }, entry);
+}
+
+Bytes view_address(const LogRecord& record) {
+  return record.is_external ? view_struct(record.address) : Bytes();
 }
 
 template <size_t Type = 0>
@@ -34,8 +40,14 @@ uint32_t compute_header_checksum(Bytes block, size_t record_bytes) {
 std::optional<LogRecord> consume_record(Bytes& bytes, std::vector<uint32_t>& checksums) {
   const auto prefix = consume_struct<RecordPrefix>(bytes);
   if (!prefix) return std::nullopt;
-  const std::optional<LogEntry> entry = consume_entry(prefix->entry_type, bytes);
+  const std::optional<LogEntry> entry = consume_entry(prefix->entry_type % kExternalFlag, bytes);
   if (!entry) return std::nullopt;
+  const bool is_external = prefix->entry_type >= kExternalFlag;
+  const std::optional<Address> address = is_external ? consume_struct<Address>(bytes) : Address();
+  if (!address || (is_external &&
+                   (!std::holds_alternative<AppendEntry>(*entry) || prefix->checksum_count == 0))) {
+    return std::nullopt;
+  }
   for (size_t index = 0; index < prefix->checksum_count; ++index) {
     const auto checksum = consume_struct<uint32_t>(bytes);
     if (!checksum) return std::nullopt;
@@ -43,20 +55,24 @@ std::optional<LogRecord> consume_record(Bytes& bytes, std::vector<uint32_t>& che
   }
   return LogRecord{.replica_key = prefix->replica_key,
                    .entry = *entry,
-                   .checksums = std::span(checksums).last(prefix->checksum_count)};
+                   .checksums = std::span(checksums).last(prefix->checksum_count),
+                   .address = *address,
+                   .is_external = is_external};
 }
 
 }  // namespace
 
 size_t get_encoded_size(const LogRecord& record) {
-  return sizeof(RecordPrefix) + view_entry(record.entry).size() + record.checksums.size_bytes();
+  return sizeof(RecordPrefix) + view_entry(record.entry).size() + view_address(record).size() +
+         record.checksums.size_bytes();
 }
 
 void encode_record(const LogRecord& record, std::byte* destination) {
-  const RecordPrefix prefix{record.replica_key, static_cast<uint16_t>(record.entry.index()),
+  const size_t entry_type = record.entry.index() + (record.is_external ? kExternalFlag : 0);
+  const RecordPrefix prefix{record.replica_key, static_cast<uint16_t>(entry_type),
                             static_cast<uint16_t>(record.checksums.size())};
-  for (const Bytes part :
-       {view_struct(prefix), view_entry(record.entry), std::as_bytes(record.checksums)}) {
+  for (const Bytes part : {view_struct(prefix), view_entry(record.entry), view_address(record),
+                           std::as_bytes(record.checksums)}) {
     destination = std::copy(part.begin(), part.end(), destination);
   }
 }
@@ -92,7 +108,8 @@ absl::StatusOr<DecodedBatch> decode_batch(const BatchHeader& header, Bytes block
   while (!records.empty()) {
     std::optional<LogRecord> record = consume_record(records, batch.checksums);
     if (!record) return make_error();
-    if (std::holds_alternative<AppendEntry>(record->entry) && !record->checksums.empty()) {
+    if (std::holds_alternative<AppendEntry>(record->entry) && !record->checksums.empty() &&
+        !record->is_external) {
       const uint64_t block_count = record->checksums.size();
       if (block_offset + block_count > 1U + header.data_block_count) return make_error();
       record->address = header.address + block_offset;

@@ -1,5 +1,6 @@
 // The log on disk. A batch is one header block, which holds a BatchHeader and log records,
-// followed by the data blocks of its AppendEntry records in order.
+// followed by the data blocks of its AppendEntry records in order. The data of an *external* record
+// is elsewhere, in a recycled segment.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -120,12 +121,14 @@ using LogEntry =
                  EndEpochEntry, TrimEntry, AppendEntry, FillRunEntry, FillCoverageEntry,
                  FillSyncedEntry, GrowEntry, LabelEntry, SnapshotSetEntry, RenameEntry>;
 
-// One mutation of one replica. On disk: a prefix, the entry, and a checksum per data block.
+// One mutation of one replica. On disk: a prefix, the entry, the address of external data, and a
+// checksum per data block.
 struct LogRecord {
   ReplicaKey replica_key = 0;
   LogEntry entry;
   std::span<const uint32_t> checksums;
-  Address address;  // Of an AppendEntry's data. Not stored.
+  Address address;  // Of an AppendEntry's data. Stored only if `is_external`.
+  bool is_external = false;
 };
 
 size_t get_encoded_size(const LogRecord& record);
@@ -141,7 +144,7 @@ struct DecodedBatch {
   BatchHeader header;
   std::vector<LogRecord> records;
   std::vector<uint32_t> checksums;
-  bool has_intact_data = true;
+  bool has_intact_data = true;  // decode_batch() does not verify external data.
 };
 
 // `blocks` starts with the block from which `header` was decoded. Fails with kDataLoss.

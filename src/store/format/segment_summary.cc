@@ -124,6 +124,14 @@ absl::StatusOr<LiveBlockCounts> SegmentChanges::write_rows(ResidentRows& rows,
     const std::vector<uint32_t>& old_counts = rows.get_segment_blocks();
     int64_t live_blocks = segment < old_counts.size() ? old_counts[segment] : 0;
     summary.Clear();
+    // A recycled block must not inherit the freed extent of its predecessor at that offset.
+    const bool is_rewritten = live_blocks > 0 && added->address < end && !includes_old_formats;
+    if (is_rewritten) {
+      REMORA_ASSIGN_OR_RETURN(const std::vector<BlockReference> references,
+                              read_segment_summary(reader, geometry_, segment, false));
+      for (const BlockReference& reference : references)
+        encode_added_block(summary, geometry_.get_offset(reference.address), reference);
+    }
     for (; added->address < end; ++added, ++live_blocks) {
       encode_added_block(summary, geometry_.get_offset(added->address), *added);
     }
@@ -138,7 +146,8 @@ absl::StatusOr<LiveBlockCounts> SegmentChanges::write_rows(ResidentRows& rows,
     rows.set_segment_blocks(segment, live_blocks);
     const RowKey key{Table::kSegmentSummary, 0, segment};
     if (live_blocks > 0) {
-      add_patch(batch, key, summary.SerializeAsString());
+      is_rewritten ? put_row(batch, key, summary)
+                   : add_patch(batch, key, summary.SerializeAsString());
       continue;
     }
     delete_row(batch, key);

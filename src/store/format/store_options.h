@@ -39,6 +39,9 @@ struct StoreOptions {
   bool can_lend_segments = false;
   // The blocks of such a file that an earlier run has deallocated.
   BlockSet hole_blocks;
+  // A full store writes appended data over garbage blocks. Otherwise it writes only sequentially,
+  // with fewer requests and about three times the bytes; see journal/recycling.md.
+  bool can_recycle_segments = true;
   // Used when the store is formatted: a multiple of kBlockBytes, at least kMinSegmentBytes. Zero
   // selects 512 KiB to 32 MiB by the disk's size.
   uint64_t segment_bytes = 0;

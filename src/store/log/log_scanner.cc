@@ -13,7 +13,7 @@ LogScanner::LogScanner(Device& device, const Geometry& geometry, const LogCursor
       return done_(absl::UnavailableError("cannot read the attestation"));
     // That of an earlier run has another nonce, and the checkpoint covers it.
     const auto attestation = decode_batch_header(block.bytes(), start_.nonce, kAttestationAddress);
-    if (attestation) attested_position_ = attestation->durable_position;
+    if (attestation) durable_position_ = std::max(durable_position_, attestation->durable_position);
     read_first_segment();
   });
 }
@@ -38,7 +38,7 @@ void LogScanner::read_segment(SegmentIndex segment, uint64_t offset_blocks,
     if (!status.ok()) {
       done_(status);
     } else if (next_segment == 0) {
-      done_(select_batches());
+      verify_external_data();
     } else {
       read_segment(next_segment, 0, 0);
     }
@@ -58,6 +58,7 @@ absl::Status LogScanner::scan_blocks(Address address, Bytes blocks, SegmentIndex
         return absl::DataLossError(
             fmt::format("log commit {} has an invalid successor", header->position));
       }
+      durable_position_ = std::max(durable_position_, header->durable_position);
       next_segment = header->next_segment;
       block_count += header->data_block_count;
     }
@@ -67,15 +68,41 @@ absl::Status LogScanner::scan_blocks(Address address, Bytes blocks, SegmentIndex
   return absl::OkStatus();
 }
 
-absl::StatusOr<RecoveredLog> LogScanner::select_batches() {
-  uint64_t durable_position = std::max(start_.position, attested_position_);
-  for (const auto& [position, batch] : batches_) {
-    durable_position = std::max(durable_position, batch.header.durable_position);
+void LogScanner::verify_external_data() {
+  for (auto& [position, batch] : batches_) {
+    for (const LogRecord& record : batch.records) {
+      if (!record.is_external) continue;
+      if (!geometry_.is_data_extent(record.address, record.checksums.size())) {
+        return finish_verification(absl::DataLossError(fmt::format(
+            "log commit {} has the invalid address {}", position, record.address.value())));
+      }
+      if (position < durable_position_) continue;
+      ++pending_verification_count_;
+      const Buffer data(record.checksums.size() * kBlockBytes);
+      device_.read(record.address, data, [this, &batch, &record, data](IoError error) {
+        if (error != IoError::kNone) {
+          return finish_verification(absl::UnavailableError(
+              fmt::format("cannot read the data of log commit {}", batch.header.position)));
+        }
+        batch.has_intact_data &= verify_blocks(record.checksums, data.bytes());
+        finish_verification(absl::OkStatus());
+      });
+    }
   }
+  finish_verification(absl::OkStatus());
+}
+
+void LogScanner::finish_verification(const absl::Status& status) {
+  verification_status_.Update(status);
+  if (--pending_verification_count_ > 0) return;
+  done_(verification_status_.ok() ? select_batches() : verification_status_);
+}
+
+absl::StatusOr<RecoveredLog> LogScanner::select_batches() {
   RecoveredLog log{.end = start_};
   for (auto& [position, batch] : batches_) {
     // Bad data in a durable batch is bit rot, which reads and the scrub report.
-    const bool is_torn = position >= durable_position && !batch.has_intact_data;
+    const bool is_torn = position >= durable_position_ && !batch.has_intact_data;
     if (position != log.end.position || is_torn) break;
     const BatchHeader& header = batch.header;
     ++log.end.position;
@@ -85,10 +112,10 @@ absl::StatusOr<RecoveredLog> LogScanner::select_batches() {
     log.end.next_segment = header.next_segment;
     log.batches.push_back(std::move(batch));
   }
-  if (log.end.position < durable_position) {
+  if (log.end.position < durable_position_) {
     return absl::DataLossError(
         fmt::format("log commit {} is damaged, and commits below {} were durable", log.end.position,
-                    durable_position));
+                    durable_position_));
   }
   return log;
 }

@@ -27,13 +27,18 @@ class LogScanner {
   void read_segment(SegmentIndex segment, uint64_t offset_blocks, SegmentIndex next_segment);
   // Sets `next_segment` if it finds a batch.
   absl::Status scan_blocks(Address address, Bytes blocks, SegmentIndex& next_segment);
+  // Reads the external data of the batches that may be torn.
+  void verify_external_data();
+  void finish_verification(const absl::Status& status);
   absl::StatusOr<RecoveredLog> select_batches();
 
   Device& device_;
   Geometry geometry_;
   LogCursor start_;
   ResultCallback<RecoveredLog> done_;
-  uint64_t attested_position_ = 0;
+  uint64_t durable_position_ = start_.position;  // The highest that is recorded.
+  uint64_t pending_verification_count_ = 1;      // One is verify_external_data() itself.
+  absl::Status verification_status_;
   std::map<uint64_t, DecodedBatch> batches_;  // By position.
 };
 

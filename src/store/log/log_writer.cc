@@ -16,11 +16,12 @@ constexpr uint64_t kMaxBatchBlocks = 512 * kKiB / kBlockBytes;
 }  // namespace
 
 LogWriter::LogWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
-                     CheckpointTrigger& trigger, std::pmr::memory_resource& memory,
-                     Callback<void()> on_durable)
+                     SegmentRecycler& recycler, CheckpointTrigger& trigger,
+                     std::pmr::memory_resource& memory, Callback<void()> on_durable)
     : device_(device),
       geometry_(geometry),
       segments_(segments),
+      recycler_(recycler),
       trigger_(trigger),
       on_durable_(std::move(on_durable)),
       batches_(&memory),
@@ -41,24 +42,35 @@ void LogWriter::start(const LogCursor& cursor) {
   segments_.hold(cursor.next_segment);
 }
 
-Address LogWriter::add_record(const LogRecord& record, Bytes data) {
+Address LogWriter::add_record(LogRecord record, Bytes data) {
   if (device_.is_failed()) return {};
-  const size_t record_bytes = get_encoded_size(record);
   const uint64_t block_count = data.size() / kBlockBytes;
+  if (const auto address = data.empty() ? std::nullopt : recycler_.allocate_extent(block_count)) {
+    record.address = *address;
+    record.is_external = true;
+  }
+  const size_t record_bytes = get_encoded_size(record);
+  const uint64_t inline_count = record.is_external ? 0 : block_count;
   if (has_open_batch_) {
     const Batch& batch = batches_.back();
     if (batch.header.record_bytes + record_bytes > kMaxRecordBytes ||
-        1 + batch.header.data_block_count + block_count > batch.buffer.size() / kBlockBytes) {
+        batch.count_data_blocks() + block_count > kMaxBatchBlocks ||
+        1 + batch.header.data_block_count + inline_count > batch.buffer.size() / kBlockBytes) {
       close_batch();
     }
   }
-  if (!has_open_batch_ && !open_batch(block_count)) return {};
+  if (!has_open_batch_ && !open_batch(inline_count)) return {};
 
   BatchHeader& header = batches_.back().header;
   std::byte* const bytes = batches_.back().buffer.data();
   encode_record(record, bytes + sizeof(header) + header.record_bytes);
   header.record_bytes += record_bytes;
   if (data.empty()) return {};
+  if (record.is_external) {
+    batches_.back().external_data.push_back({record.address, Buffer::copy_from(data)});
+    batches_.back().external_block_count += block_count;
+    return record.address;
+  }
   const uint64_t block_offset = 1 + header.data_block_count;
   std::memcpy(bytes + (block_offset * kBlockBytes), data.data(), data.size());
   header.data_block_count += block_count;
@@ -97,7 +109,7 @@ LogCursor LogWriter::close_batch() {
     const uint64_t block_count = 1 + batches_.back().header.data_block_count;
     ++cursor_.position;
     cursor_.offset_blocks += block_count;
-    trigger_.add_work(block_count);
+    trigger_.add_work(block_count + batches_.back().external_block_count);
     schedule_processing();
   }
   return cursor_;
@@ -108,6 +120,10 @@ Bytes LogWriter::find_pending_block(Address address) const {
     const Address first = batch.header.address;
     if (address > first && address - first <= batch.header.data_block_count) {
       return batch.buffer.bytes().subspan((address - first) * kBlockBytes, kBlockBytes);
+    }
+    for (const auto& [start, buffer] : batch.external_data) {
+      if (address >= start && (address - start) * kBlockBytes < buffer.size())
+        return buffer.bytes().subspan((address - start) * kBlockBytes, kBlockBytes);
     }
   }
   return {};
@@ -128,7 +144,8 @@ bool LogWriter::open_batch(uint64_t data_block_count) {
                   .next_segment = cursor_.next_segment},
        // A constant size reuses the same few buffers.
        .buffer = Buffer(std::min(kMaxBatchBlocks, geometry_.segment_blocks / 2) * kBlockBytes)
-                     .slice(0, capacity_blocks * kBlockBytes)});
+                     .slice(0, capacity_blocks * kBlockBytes),
+       .external_data = std::pmr::vector<ExternalData>(batches_.get_allocator())});
   has_open_batch_ = true;
   return true;
 }
@@ -158,7 +175,7 @@ void LogWriter::submit_batches() {
   while (submitted_count_ < std::min(kMaxSubmittedBatches, batches_.size())) {
     if (has_open_batch_ && submitted_count_ + 1 == batches_.size()) {
       // A small batch grows while another is written; see journal/tail-latency.md.
-      const bool is_small = batches_.back().header.data_block_count < kMinPipelinedBlocks;
+      const bool is_small = batches_.back().count_data_blocks() < kMinPipelinedBlocks;
       if ((submitted_count_ > 0 && is_small) || waiters_.empty() ||
           waiters_.back().position <= cursor_.position) {
         return;
@@ -170,21 +187,28 @@ void LogWriter::submit_batches() {
       }
       close_batch();
     }
-    Batch& batch = batches_[submitted_count_++];
-    batch.header.durable_position = durable_position_;
-    encode_batch_header(batch.header, batch.buffer.bytes().first(kBlockBytes));
-    device_.write(batch.header.address,
-                  batch.buffer.slice(0, (1 + batch.header.data_block_count) * kBlockBytes),
-                  Disk::Durability::kSynced,
-                  [this, position = batch.header.position](IoError error) {
-                    if (error == IoError::kNone) handle_durable_batch(position);
-                  });
+    write_batch(batches_[submitted_count_++]);
   }
 }
 
-void LogWriter::handle_durable_batch(uint64_t position) {
-  batches_[position - durable_position_].is_durable = true;
-  while (!batches_.empty() && batches_.front().is_durable) {
+void LogWriter::write_batch(Batch& batch) {
+  batch.header.durable_position = durable_position_;
+  encode_batch_header(batch.header, batch.buffer.bytes().first(kBlockBytes));
+  const auto done = [this, position = batch.header.position](IoError error) {
+    if (error == IoError::kNone) handle_completed_write(position);
+  };
+  device_.write(batch.header.address,
+                batch.buffer.slice(0, (1 + batch.header.data_block_count) * kBlockBytes),
+                Disk::Durability::kSynced, done);
+  for (const auto& [address, buffer] : batch.external_data)
+    device_.write(address, buffer, Disk::Durability::kSynced, done);
+}
+
+void LogWriter::handle_completed_write(uint64_t position) {
+  Batch& batch = batches_[position - durable_position_];
+  ++batch.completed_write_count;
+  if (!batch.is_durable()) return;
+  while (!batches_.empty() && batches_.front().is_durable()) {
     batches_.pop_front();
     --submitted_count_;
     ++durable_position_;

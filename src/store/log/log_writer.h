@@ -6,7 +6,7 @@
 #include "store/device/device.h"
 #include "store/format/log_format.h"
 #include "store/space/checkpoint_trigger.h"
-#include "store/space/segment_table.h"
+#include "store/space/segment_recycler.h"
 
 namespace remora::store {
 
@@ -17,15 +17,15 @@ class LogWriter {
  public:
   // `on_durable` runs after each write of a batch.
   LogWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
-            CheckpointTrigger& trigger, std::pmr::memory_resource& memory,
-            Callback<void()> on_durable);
+            SegmentRecycler& recycler, CheckpointTrigger& trigger,
+            std::pmr::memory_resource& memory, Callback<void()> on_durable);
 
   // Continues the log at `cursor`. No record may be added until a checkpoint has recorded it.
   void start(const LogCursor& cursor);
 
   // Copies `record` and the data of an AppendEntry. Returns the address of that data. Takes the
   // device out of service if the log needs a segment and none is free.
-  Address add_record(const LogRecord& record, Bytes data);
+  Address add_record(LogRecord record, Bytes data);
   // False if records that can be refused should be, until batches or a checkpoint have completed.
   bool can_accept_records() const;
 
@@ -46,10 +46,19 @@ class LogWriter {
   Bytes find_pending_block(Address address) const;
 
  private:
+  struct ExternalData {
+    Address address;
+    Buffer buffer;
+  };
   struct Batch {
     BatchHeader header;
     Buffer buffer;  // Its size is the batch's capacity.
-    bool is_durable = false;
+    std::pmr::vector<ExternalData> external_data;
+    uint64_t external_block_count = 0;
+    size_t completed_write_count = 0;
+
+    uint64_t count_data_blocks() const { return header.data_block_count + external_block_count; }
+    bool is_durable() const { return completed_write_count == 1 + external_data.size(); }
   };
   struct Waiter {
     uint64_t position = 0;
@@ -63,7 +72,8 @@ class LogWriter {
   bool advance_segment();
   void schedule_processing();
   void submit_batches();
-  void handle_durable_batch(uint64_t position);
+  void write_batch(Batch& batch);
+  void handle_completed_write(uint64_t position);
   // Takes `waiter` if it must be delayed.
   bool apply_backpressure(Waiter& waiter);
   void complete_waiters(std::pmr::deque<Waiter>& waiters);
@@ -71,6 +81,7 @@ class LogWriter {
   Device& device_;
   Geometry geometry_;
   SegmentTable& segments_;
+  SegmentRecycler& recycler_;
   CheckpointTrigger& trigger_;
   Callback<void()> on_durable_;
   LogCursor cursor_;  // Of the open batch, if there is one.

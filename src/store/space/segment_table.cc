@@ -246,6 +246,19 @@ std::optional<SegmentIndex> SegmentTable::find_victim() const {
   return index;
 }
 
+bool SegmentTable::needs_recycling() const {
+  if (!geometry_.can_recycle_segments) return false;
+  if (geometry_.is_thin && garbage_blocks_ > live_blocks_ / 4) return true;
+  return is_free_space_below(SpaceLevel::kRecycling) && garbage_blocks_ < live_blocks_;
+}
+
+std::optional<SegmentIndex> SegmentTable::find_recyclable_segment() const {
+  const auto found = checkpointed_.lower_bound({geometry_.segment_blocks / 8, 0});
+  if (found == checkpointed_.end() || found->first > geometry_.segment_blocks * 31 / 32)
+    return std::nullopt;
+  return found->second;
+}
+
 SegmentTable::Segment& SegmentTable::get_segment(SegmentIndex index) {
   REMORA_CHECK(geometry_.is_data_segment(index));
   if (index >= segments_.size()) segments_.resize(index + 1);

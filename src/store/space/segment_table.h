@@ -18,6 +18,8 @@ enum class SpaceLevel : uint8_t {
   kBackgroundCleaning = 7,
   // Above the level at which cleaning keeps a full store, so that the mode does not alternate.
   kSharedExtentSegment = 8,
+  // Above kBackgroundCleaning by more than the batch headers that checkpoints have yet to free.
+  kRecycling = 10,
 };
 
 // Whether the file system has space for the segments that the pool reserves.
@@ -59,6 +61,7 @@ class SegmentTable {
   void mark_cleaned(SegmentIndex index);
   void pin(SegmentIndex index) { ++get_segment(index).pin_count; }
   void unpin(SegmentIndex index);
+  bool is_pinned(SegmentIndex index) const { return segments_[index].pin_count > 0; }
 
   // Counts blocks as live until a checkpoint has merged them.
   void add_unmerged_blocks(uint64_t block_count) { unmerged_blocks_ += block_count; }
@@ -117,6 +120,13 @@ class SegmentTable {
   uint64_t get_garbage_blocks() const { return garbage_blocks_; }
   // Returns the checkpointed segment with the fewest live blocks, if cleaning it is worthwhile.
   std::optional<SegmentIndex> find_victim() const;
+  // True if cleaning is about to start, and would cost more than writes to scattered blocks.
+  bool needs_recycling() const;
+  // Returns the checkpointed segment with the most garbage, except those that are cheap to clean.
+  std::optional<SegmentIndex> find_recyclable_segment() const;
+  uint64_t count_garbage_blocks(SegmentIndex index) const {
+    return geometry_.segment_blocks - segments_[index].live_blocks;
+  }
 
  private:
   enum class State : uint8_t { kFree, kPending, kCheckpointed };

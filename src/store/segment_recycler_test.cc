@@ -1,0 +1,164 @@
+// The reuse of garbage blocks by a full store.
+#include "store/test_store_fixture.h"
+
+namespace remora::store {
+namespace {
+
+constexpr uint64_t kSegmentCount = 256;
+constexpr uint64_t kCapacityBlocks = kSegmentCount * kMinSegmentBytes / kBlockBytes;
+constexpr uint64_t kBlockCount = kCapacityBlocks * 70 / 100 / 8 * 8;
+
+// Never performs or completes the writes for which `is_dropped` is true.
+class DroppingDisk final : public Disk {
+ public:
+  explicit DroppingDisk(Disk& disk) : disk_(disk) {}
+
+  uint64_t get_size_bytes() const override { return disk_.get_size_bytes(); }
+  void read(uint64_t offset_bytes, Buffer buffer, Completion done) override {
+    disk_.read(offset_bytes, std::move(buffer), std::move(done));
+  }
+  void write(uint64_t offset_bytes, Buffer buffer, Durability durability,
+             Completion done) override {
+    if (is_dropped && is_dropped(offset_bytes, buffer.bytes())) return;
+    disk_.write(offset_bytes, std::move(buffer), durability, std::move(done));
+  }
+  void sync(Completion done) override { disk_.sync(std::move(done)); }
+  void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override {
+    disk_.allocate(offset_bytes, size_bytes, std::move(done));
+  }
+  void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override {
+    disk_.deallocate(offset_bytes, size_bytes, std::move(done));
+  }
+
+  std::function<bool(uint64_t offset_bytes, Bytes data)> is_dropped;
+
+ private:
+  Disk& disk_;
+};
+
+class SegmentRecyclerTest : public StoreFixture {
+ protected:
+  SegmentRecyclerTest() : StoreFixture(kSegmentCount) {
+    options.is_thin = false;
+    data_file = &dropping_disk;
+  }
+  void TearDown() override { crash(); }
+
+  void overwrite_randomly(uint64_t write_count, uint32_t block_count = 1) {
+    for (; write_count > 0; --write_count) {
+      const uint64_t index = scheduler.get_random().draw_index(kBlockCount / block_count);
+      ASSERT_EQ(write(index * block_count, block_count), IoError::kNone);
+    }
+  }
+  void age_store(uint32_t block_count = 1) {
+    for (uint64_t block = 0; block < kBlockCount; block += 8)
+      ASSERT_EQ(write(block, 8), IoError::kNone);
+    overwrite_randomly(kBlockCount / 3 / block_count, block_count);
+  }
+  // Returns the data file's bytes per written byte.
+  double measure_amplification(uint32_t block_count) {
+    constexpr uint64_t kWrittenBlocks = 4000;
+    const uint64_t initial_bytes = store->get_activity().written_bytes;
+    overwrite_randomly(kWrittenBlocks / block_count, block_count);
+    return 1.0 * (store->get_activity().written_bytes - initial_bytes) / kBlockBytes /
+           kWrittenBlocks;
+  }
+
+  DroppingDisk dropping_disk{disk};
+};
+
+// Each write has a header block. Superblocks and attestations add the rest.
+TEST_F(SegmentRecyclerTest, OverwritesMoveNoBlocks) {
+  age_store();
+  EXPECT_LT(measure_amplification(1), 2.1);
+  restart();
+  get_replica().commit(kEpoch, last_sequence);
+  expect_all_blocks_readable();
+}
+
+TEST_F(SegmentRecyclerTest, LargerOverwritesReuseTheirOwnExtents) {
+  age_store(4);
+  EXPECT_LT(measure_amplification(4), 1.4);
+  expect_all_blocks_readable();
+}
+
+TEST_F(SegmentRecyclerTest, DisabledRecyclingLeavesGarbageToTheCleaner) {
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  options.can_recycle_segments = false;
+  restart();
+  age_store();
+  EXPECT_GT(measure_amplification(1), 3);
+  EXPECT_EQ(store->get_activity().recycled_bytes, 0);
+}
+
+TEST_F(SegmentRecyclerTest, AcceptsWritesThatFitNoExtent) {
+  age_store();
+  overwrite_randomly(kBlockCount / kMaxTransferBlocks, kMaxTransferBlocks);
+  expect_all_blocks_readable();
+}
+
+TEST_F(SegmentRecyclerTest, DropsABatchWhoseExternalDataIsMissing) {
+  age_store();
+  TestBlocks lost;
+  lost.add_blocks(kReplicaId, BlockIndex(0), 1, last_sequence + 1);
+  dropping_disk.is_dropped = [&](uint64_t, Bytes data) {
+    return std::ranges::equal(data, lost.data);
+  };
+  ASSERT_EQ(append_record(get_replica(), make_header(0, 1, RecordKind::kData),
+                          [](IoError) { ADD_FAILURE() << "acknowledged without its data"; }),
+            IoError::kNone);
+  scheduler.run_for(1s);
+  restart();
+  get_replica().commit(kEpoch, last_sequence + 1);
+  expect_all_blocks_readable();
+}
+
+TEST_F(SegmentRecyclerTest, SlowReadKeepsItsBlockFromReuse) {
+  age_store();
+  disk.get_options().latency = {1h, 1h};
+  std::optional<IoError> result;
+  get_replica().read_blocks(std::array{BlockIndex(0)}, Sequence(1), ReadPriority::kGuest,
+                            [&](IoError error, const BlockData&) { result = error; });
+  disk.get_options() = {};
+  ASSERT_EQ(write(0, 1), IoError::kNone);
+  overwrite_randomly(kBlockCount);
+  ASSERT_FALSE(result.has_value());
+  scheduler.run_for(1h);
+  EXPECT_EQ(result, IoError::kNone);
+}
+
+// The data file still admits the previous checkpoint, so it must still have that one's blocks.
+TEST_F(SegmentRecyclerTest, KeepsTheBlocksThatAnUnconfirmedCheckpointFrees) {
+  age_store();
+  scheduler.run_for(1min);
+  const auto previous_rows = map_state.rows;
+  std::set<uint64_t> live_offsets;
+  for (uint64_t block = 0; block < kBlockCount; block += 200) {
+    if (const auto offsets = find_copies(block); offsets.size() == 1)
+      live_offsets.insert(offsets.front());
+  }
+  dropping_disk.is_dropped = [&](uint64_t offset_bytes, Bytes) {
+    EXPECT_FALSE(live_offsets.contains(offset_bytes));
+    return offset_bytes < 2 * kBlockBytes && map_state.rows != previous_rows;
+  };
+  for (uint64_t block = 0; block < kBlockCount; block += 200)
+    ASSERT_EQ(write(block, 1, RecordKind::kZero), IoError::kNone);
+  scheduler.run_for(1min);
+  ASSERT_TRUE(map_state.rows != previous_rows);
+  for (uint64_t block = 0; write(block, 1) == IoError::kNone; ++block) continue;
+}
+
+TEST_F(SegmentRecyclerTest, AbsentSummaryFailsTheStoreInsteadOfFreeingItsBlocks) {
+  age_store();
+  scheduler.run_for(1min);
+  const uint64_t recycled_bytes = store->get_activity().recycled_bytes;
+  std::erase_if(map_state.rows, [](const auto& row) {
+    return row.first.starts_with(static_cast<char>(Table::kSegmentSummary));
+  });
+  for (int count = 0; count < 50 && write(0, 1) == IoError::kNone; ++count) continue;
+  EXPECT_TRUE(absl::IsDataLoss(store->get_health()));
+  EXPECT_EQ(store->get_activity().recycled_bytes, recycled_bytes);
+}
+
+}  // namespace
+}  // namespace remora::store
