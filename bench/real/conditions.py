@@ -16,8 +16,10 @@ from bench.real.threads import ThreadUsage, read_process_threads
 from tests.support.waiting import wait_until
 
 MIN_FULLNESS = 0.75
-# In a steady state, cleaning frees as many bytes as the store writes.
-MIN_CLEANED_FRACTION = 0.7
+# In a steady state, a store reclaims as many bytes as it writes.
+MIN_RECLAIMED_FRACTION = 0.7
+# A recycled block replaces garbage, and has at most one header, which a checkpoint frees.
+RECLAIMED_BYTES_PER_RECYCLED_BYTE = 2
 # One is the read of the data.
 MIN_DEVICE_READS_PER_READ = 1.5
 MIN_RUNNABLE_FRACTION = 0.4
@@ -92,10 +94,11 @@ def check_stores(name: str, hosts: Sequence[str], start: Snapshot,
         compute_fullness(end.metrics[host]["store_live_bytes"],
                          end.metrics[host]["store_capacity_bytes"])
         for host in hosts), MIN_FULLNESS)
-    yield Check("dense", f"bytes cleaned per byte written by {name}", min(
-        get_increase(host, "store_cleaned_bytes_total")
+    yield Check("dense", f"bytes reclaimed per byte written by {name}", min(
+        (get_increase(host, "store_cleaned_bytes_total")
+         + RECLAIMED_BYTES_PER_RECYCLED_BYTE * get_increase(host, "store_recycled_bytes_total"))
         / max(get_increase(host, "store_written_bytes_total"), 1)
-        for host in hosts), MIN_CLEANED_FRACTION)
+        for host in hosts), MIN_RECLAIMED_FRACTION)
 
 
 def check_timed_steps(snapshots: Mapping[str, Snapshot], destination: str) -> Iterator[Check]:

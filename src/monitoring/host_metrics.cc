@@ -118,6 +118,12 @@ void add_store_metrics(MetricSet& metrics, const proto::StoreStatistics& store) 
               store.cleaned_bytes());
   add_counter("store_read_bytes_total", "Bytes read from the device.", store.read_bytes());
   add_counter("store_written_bytes_total", "Bytes written to the device.", store.written_bytes());
+  add_counter("store_map_written_bytes_total", "Bytes written to the map's files.",
+              store.map_written_bytes());
+  add_counter("store_accepted_bytes_total", "Data of guests' writes and of copies.",
+              store.appended_bytes() + store.filled_bytes());
+  add_counter("store_recycled_bytes_total", "Guests' data that was written over garbage.",
+              store.recycled_bytes());
   add_counter("store_read_errors_total", "Reads that the device failed.", store.read_error_count());
   const char* help = "Guests' requests, from their arrival at the store to their completion.";
   metrics.add_summary("store_latency_seconds", help, store.load().read_latency(),

@@ -76,6 +76,9 @@ proto::StoreStatistics describe_store(const MemberContext& context) {
   statistics.set_read_error_count(activity.read_error_count);
   statistics.set_filled_bytes(activity.filled_bytes);
   statistics.set_cleaned_bytes(activity.cleaned_bytes);
+  statistics.set_appended_bytes(activity.appended_bytes);
+  statistics.set_recycled_bytes(activity.recycled_bytes);
+  statistics.set_map_written_bytes(activity.map_written_bytes);
   statistics.set_cleaning_pressure(activity.cleaning_pressure);
   uint64_t damaged_block_count = 0;
   const std::vector<Replica*> replicas = store.get_replicas();

@@ -45,6 +45,7 @@ class LogStore final : public Store {
   StoreActivity get_activity() const override {
     StoreActivity activity = parts_->device.get_activity();
     activity.cleaning_pressure = std::clamp(parts_->cleaner.get_pressure(), 0.0, 1.0);
+    activity.map_written_bytes = database_->get_written_bytes();
     activity.is_unresponsive = parts_->device.detect_hang();
     return activity;
   }

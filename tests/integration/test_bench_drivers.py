@@ -185,14 +185,17 @@ def test_real_shape_drains_under_all_conditions(tmp_path):
     assert not report["result"]["destination_had_member"]
 
 
-@pytest.mark.parametrize("live_bytes, cleaned_bytes, expected_failures", [
-    (730, 500, []),
-    (600, 500, ["fullness of host0"]),
-    (730, 100, ["bytes cleaned per byte written by host0"])])
-def test_dense_condition_requires_a_full_store_that_cleans(live_bytes, cleaned_bytes,
+@pytest.mark.parametrize("live_bytes, cleaned_bytes, recycled_bytes, expected_failures", [
+    (730, 500, 0, []),
+    (730, 0, 250, []),
+    (600, 500, 0, ["fullness of host0"]),
+    (730, 100, 50, ["bytes reclaimed per byte written by host0"])])
+def test_dense_condition_requires_a_full_store_that_cleans(live_bytes, cleaned_bytes, recycled_bytes,
                                                            expected_failures):
-    start = {"store_written_bytes_total": 9000, "store_cleaned_bytes_total": 9000}
+    start = {"store_written_bytes_total": 9000, "store_cleaned_bytes_total": 9000,
+             "store_recycled_bytes_total": 0}
     end = {"store_capacity_bytes": 1000, "store_live_bytes": live_bytes,
+           "store_recycled_bytes_total": recycled_bytes,
            "store_written_bytes_total": 9500, "store_cleaned_bytes_total": 9000 + cleaned_bytes}
     checks = check_stores("host0", ["host0"], Snapshot(0, 0, [], {"host0": start}, {}),
                           Snapshot(1, 0, [], {"host0": end}, {}))

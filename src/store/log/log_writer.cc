@@ -45,6 +45,7 @@ void LogWriter::start(const LogCursor& cursor) {
 Address LogWriter::add_record(LogRecord record, Bytes data) {
   if (device_.is_failed()) return {};
   const uint64_t block_count = data.size() / kBlockBytes;
+  device_.get_activity().appended_bytes += data.size();
   if (const auto address = data.empty() ? std::nullopt : recycler_.allocate_extent(block_count)) {
     record.address = *address;
     record.is_external = true;
