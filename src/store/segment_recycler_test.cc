@@ -78,6 +78,7 @@ TEST_F(SegmentRecyclerTest, OverwritesMoveNoBlocks) {
 
 TEST_F(SegmentRecyclerTest, LargerOverwritesReuseTheirOwnExtents) {
   age_store(4);
+  overwrite_randomly(kBlockCount / 2, 4);  // Only cleaning reclaims the first writes' headers.
   EXPECT_LT(measure_amplification(4), 1.4);
   expect_all_blocks_readable();
 }

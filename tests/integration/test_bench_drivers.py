@@ -190,8 +190,8 @@ def test_real_shape_drains_under_all_conditions(tmp_path):
     (730, 0, 250, []),
     (600, 500, 0, ["fullness of host0"]),
     (730, 100, 50, ["bytes reclaimed per byte written by host0"])])
-def test_dense_condition_requires_a_full_store_that_cleans(live_bytes, cleaned_bytes, recycled_bytes,
-                                                           expected_failures):
+def test_dense_condition_requires_a_full_store_that_cleans(live_bytes, cleaned_bytes,
+                                                           recycled_bytes, expected_failures):
     start = {"store_written_bytes_total": 9000, "store_cleaned_bytes_total": 9000,
              "store_recycled_bytes_total": 0}
     end = {"store_capacity_bytes": 1000, "store_live_bytes": live_bytes,
