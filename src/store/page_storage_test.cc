@@ -247,6 +247,10 @@ TEST_F(PageStorageTest, LostWriteDoesNotRevealAnOlderPage) {
   ASSERT_EQ(restart(), absl::OkStatus());
   get_first_block_row() = old_block;
   EXPECT_TRUE(absl::IsDataLoss(check_pages()));
+  for (PageIndex index = 1; index < 50; ++index) write_checkpoint({{{1, index}, make_page(kId)}});
+  ASSERT_NE(get_block({1, 1}), 1);
+  EXPECT_EQ(get_block(kId), 0);
+  EXPECT_TRUE(absl::IsDataLoss(check_pages()));
 }
 
 TEST_F(PageStorageTest, OlderOrEmptyPageFileIsDataLoss) {

@@ -195,8 +195,10 @@ absl::Status PageLog::clean_segment(PageFile& file, uint64_t first_block) {
     for (uint64_t offset = 0; offset < extent_blocks; ++offset) {
       const uint64_t index = extent.first_block + offset;
       const Bytes block = extent.buffer.bytes().subspan(offset * kBlockBytes, kBlockBytes);
-      if (!verify_page_block(block, index)) {
-        spdlog::error("cannot clean block {} of the map's page file: checksum mismatch", index);
+      const std::optional<PageBlockHeader> header = verify_page_block(block, index);
+      if (!header || header->generation != get_generation(index)) {
+        spdlog::error("cannot clean block {} of the map's page file: wrong checksum or generation",
+                      index);
         continue;
       }
       visit_page_records(block, [&](const PageId& id, Bytes page) {
