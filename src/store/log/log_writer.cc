@@ -68,14 +68,26 @@ Address LogWriter::add_record(LogRecord record, Bytes data) {
   header.record_bytes += record_bytes;
   if (data.empty()) return {};
   if (record.is_external) {
-    batches_.back().external_data.push_back({record.address, Buffer::copy_from(data)});
-    batches_.back().external_block_count += block_count;
+    batches_.back().add_external_data(record.address, data);
     return record.address;
   }
   const uint64_t block_offset = 1 + header.data_block_count;
   std::memcpy(bytes + (block_offset * kBlockBytes), data.data(), data.size());
   header.data_block_count += block_count;
   return header.address + block_offset;
+}
+
+// Adjacent extents become one request.
+void LogWriter::Batch::add_external_data(Address address, Bytes data) {
+  if (external_extents.empty()) external_buffer = Buffer(kMaxBatchBlocks * kBlockBytes);
+  if (external_extents.empty() ||
+      external_extents.back().address + external_extents.back().block_count != address) {
+    external_extents.push_back({address, external_block_count});
+  }
+  std::memcpy(external_buffer.data() + (external_block_count * kBlockBytes), data.data(),
+              data.size());
+  external_extents.back().block_count += data.size() / kBlockBytes;
+  external_block_count += data.size() / kBlockBytes;
 }
 
 bool LogWriter::can_accept_records() const {
@@ -122,9 +134,10 @@ Bytes LogWriter::find_pending_block(Address address) const {
     if (address > first && address - first <= batch.header.data_block_count) {
       return batch.buffer.bytes().subspan((address - first) * kBlockBytes, kBlockBytes);
     }
-    for (const auto& [start, buffer] : batch.external_data) {
-      if (address >= start && (address - start) * kBlockBytes < buffer.size())
-        return buffer.bytes().subspan((address - start) * kBlockBytes, kBlockBytes);
+    for (const auto& [start, first_index, block_count] : batch.external_extents) {
+      if (address < start || address - start >= block_count) continue;
+      return batch.external_buffer.bytes().subspan((first_index + (address - start)) * kBlockBytes,
+                                                   kBlockBytes);
     }
   }
   return {};
@@ -146,7 +159,7 @@ bool LogWriter::open_batch(uint64_t data_block_count) {
        // A constant size reuses the same few buffers.
        .buffer = Buffer(std::min(kMaxBatchBlocks, geometry_.segment_blocks / 2) * kBlockBytes)
                      .slice(0, capacity_blocks * kBlockBytes),
-       .external_data = std::pmr::vector<ExternalData>(batches_.get_allocator())});
+       .external_extents = std::pmr::vector<ExternalExtent>(batches_.get_allocator())});
   has_open_batch_ = true;
   return true;
 }
@@ -201,8 +214,11 @@ void LogWriter::write_batch(Batch& batch) {
   device_.write(batch.header.address,
                 batch.buffer.slice(0, (1 + batch.header.data_block_count) * kBlockBytes),
                 Disk::Durability::kSynced, done);
-  for (const auto& [address, buffer] : batch.external_data)
-    device_.write(address, buffer, Disk::Durability::kSynced, done);
+  for (const auto& [address, first_index, block_count] : batch.external_extents) {
+    device_.write(address,
+                  batch.external_buffer.slice(first_index * kBlockBytes, block_count * kBlockBytes),
+                  Disk::Durability::kSynced, done);
+  }
 }
 
 void LogWriter::handle_completed_write(uint64_t position) {

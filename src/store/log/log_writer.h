@@ -46,19 +46,22 @@ class LogWriter {
   Bytes find_pending_block(Address address) const;
 
  private:
-  struct ExternalData {
+  struct ExternalExtent {
     Address address;
-    Buffer buffer;
+    uint64_t first_index = 0;  // Of its blocks in `external_buffer`.
+    uint64_t block_count = 0;
   };
   struct Batch {
     BatchHeader header;
     Buffer buffer;  // Its size is the batch's capacity.
-    std::pmr::vector<ExternalData> external_data;
+    Buffer external_buffer;
+    std::pmr::vector<ExternalExtent> external_extents;
     uint64_t external_block_count = 0;
     size_t completed_write_count = 0;
 
     uint64_t count_data_blocks() const { return header.data_block_count + external_block_count; }
-    bool is_durable() const { return completed_write_count == 1 + external_data.size(); }
+    bool is_durable() const { return completed_write_count == 1 + external_extents.size(); }
+    void add_external_data(Address address, Bytes data);
   };
   struct Waiter {
     uint64_t position = 0;
