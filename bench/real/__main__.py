@@ -15,6 +15,7 @@ from bench.real.drain import RigDrain
 from bench.real.floors import measure_flash_model
 from bench.real.isolation import run_isolated
 from bench.real.shape import CONDITIONS, Shape
+from bench.real.store_rows import FULLNESS_BY_ROW, StoreRow
 from bench.report import Figure
 
 MIN_SCALE = 0.05
@@ -40,10 +41,16 @@ def measure_device(run: Run) -> Iterator[Figure]:
         options.duration))
 
 
+def measure_store(fullness: float | None, run: Run) -> Iterator[Figure]:
+    yield from run_isolated(StoreRow(run, fullness).measure_store)
+
+
 def make_rows() -> dict[str, Callable[[Run], Iterator[Figure]]]:
     subsets = {"+".join(subset) or "none": subset for count in range(len(CONDITIONS))
                for subset in itertools.combinations(CONDITIONS, count)}
     return {"device": measure_device,
+            **{name: functools.partial(measure_store, fullness)
+               for name, fullness in FULLNESS_BY_ROW.items()},
             **{name: functools.partial(measure_shape, conditions)
                for name, conditions in {"real": CONDITIONS, **subsets}.items()}}
 

@@ -13,11 +13,14 @@ from bench.commands import DATA_TIMEOUT_S, make_command, run_command, run_remora
 from bench.real.cores import CoreLayout, ThreadPinner, format_cores, make_pinned_command
 from bench.real.rig import (CLUSTER_DIRECTORY, HOSTS, SWITCH_ADDRESS, get_address,
                             get_device_directory, make_host_command)
+from bench.systems import is_fully_replicated
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 HTTP_PORT = 9400
 UNIT_PATH = Path(__file__).parents[2] / "packaging/debian/remora.remora-node.service"
 METRIC_PATTERN = re.compile(r"^remora_(\w+)\{(.*)\} (\S+)$", re.MULTILINE)
+# An argument of a build that sets a key in each host's configuration.
+SETTING_PATTERN = re.compile(r"([a-z_]+)=(true|false|\d+)")
 # A thread's name loses its index.
 SUFFIX_PATTERN = re.compile(r'\b(?:(?:cause|le|operation)="([^"]+)|thread="([a-z]+))')
 
@@ -58,6 +61,9 @@ class RigCluster:
         # Release 0.4.1 lacks the setting, so pin_io_threads() does the same from outside.
         self.has_reserved_cores = "--reserved-cores" in run_command(
             make_command(cli_path, "dev init --help"))
+        settings = {match[1]: json.loads(match[2])
+                    for match in map(SETTING_PATTERN.fullmatch, init_arguments) if match}
+        init_arguments = [word for word in init_arguments if not SETTING_PATTERN.fullmatch(word)]
         # The balancer waits for the replacement delay too. It would even out the stores.
         self.run_cli(
             f"dev init --nodes {len(HOSTS)} --preallocate --capacity 32MiB "
@@ -67,7 +73,8 @@ class RigCluster:
         for host, reserved_cores in zip(HOSTS, layout.reserved):
             update_configuration(host, {"capacity": capacities_bytes[host],
                                         "data_directory": str(get_device_directory(host)),
-                                        "http_address": f"{get_address(host)}:{HTTP_PORT}"})
+                                        "http_address": f"{get_address(host)}:{HTTP_PORT}",
+                                        **settings})
             if reserved_cores or not any("--io-threads" in word for word in init_arguments):
                 update_configuration(host, {"io_thread_count": len(reserved_cores) or None})
             if reserved_cores and self.has_reserved_cores:
@@ -87,6 +94,10 @@ class RigCluster:
             list(executor.map(run_command, commands))
         wait_until(lambda: all(get_metrics(host)["store_capacity_bytes"] for host in HOSTS),
                    description="every store to open", timeout_s=DATA_TIMEOUT_S)
+
+    def wait_for_copies(self, name: str) -> None:
+        wait_until(lambda: is_fully_replicated(self.run_cli(f"volume show {name}")),
+                   description=f"complete copies of volume {name}", timeout_s=DATA_TIMEOUT_S)
 
     def get_host_pids(self) -> dict[str, int]:
         return {entry["name"]: entry["pid"] for entry in self.run_cli("dev status")["processes"]
