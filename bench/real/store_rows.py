@@ -131,4 +131,6 @@ def make_write_figures(label: str, writes: Any, increases: dict[str, float]) -> 
         yield Figure(f"{label}, write {name} (ms)", writes[field] / 1000)
     yield Figure(f"{label}, device bytes per guest byte",
                  increases["written_bytes"] / increases[aging.GUEST_BYTES])
+    yield Figure(f"{label}, throttled writes (%)",
+                 100 * increases.get("store_throttled_writes_total", 0) / writes["count"])
     yield Figure(f"{label}, map CPU per write (µs)", 1e6 * increases["map_cpu_s"] / writes["count"])

@@ -351,6 +351,45 @@ TEST_F(SmallStoreCleanerTest, AcceptsOverwritesWithinTheAppendWindow) {
   EXPECT_GT(store->get_activity().cleaned_bytes, 256 * kMiB);
 }
 
+TEST_F(SmallStoreCleanerTest, BackpressurePacesAHeavyWriterAndSparesALightOne) {
+  constexpr uint64_t kExtentCount = 200 * kMiB / kBlockBytes / 32;
+  constexpr uint64_t kDepth = 16;
+  constexpr uint64_t kLightWriteCount = 3000;
+  Replica& light = store->create_replica({ReplicaId(2), VolumeId(2), 1}, kEpoch);
+  for (uint64_t index = 0; index < kExtentCount; ++index) write_with_retries(index * 32, 32);
+  map_state.max_latency = 5ms;
+  Sequence durable_sequence = last_sequence;
+  Duration acknowledgement_time = scheduler.get_time();
+  Duration max_gap{};
+  Duration max_heavy_latency{};
+  const Duration start_time = scheduler.get_time();
+  const Sequence start_sequence = last_sequence;
+  for (uint64_t step = 1; step <= kLightWriteCount; ++step) {
+    const Duration start = scheduler.get_time();
+    const auto handle_heavy_write = [&, start](IoError) {
+      get_replica().commit(kEpoch, ++durable_sequence);
+      const Duration now = scheduler.get_time();
+      max_gap = std::max(max_gap, now - std::exchange(acknowledgement_time, now));
+      max_heavy_latency = std::max(max_heavy_latency, now - start);
+    };
+    for (; last_sequence - durable_sequence < kDepth; ++last_sequence) {
+      const RecordHeader header = make_header(draw_block(kExtentCount) * 32, 32, RecordKind::kData);
+      ASSERT_EQ(append_record(get_replica(), header, handle_heavy_write), IoError::kNone);
+    }
+    const RecordHeader header{kEpoch, Sequence(step), BlockIndex(), 1, RecordKind::kData, {}};
+    const auto append = [&](auto done) {
+      ASSERT_EQ(append_record(light, header, done), IoError::kNone);
+    };
+    ASSERT_EQ(run_operation(append), IoError::kNone);
+    light.commit(kEpoch, header.sequence);
+  }
+  const Duration duration = scheduler.get_time() - start_time;
+  const Duration mean_heavy_latency = duration * kDepth / (last_sequence - start_sequence);
+  EXPECT_GT(store->get_activity().throttled_write_count, kLightWriteCount / 2);
+  EXPECT_LT(max_gap, max_heavy_latency / 2);
+  EXPECT_LT(duration / kLightWriteCount, mean_heavy_latency / 10);
+}
+
 // The event loop of a saturated thread: a timer expires at the end of a long iteration.
 class SlowEventLoop final : public EventLoop {
  public:

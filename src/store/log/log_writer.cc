@@ -27,12 +27,8 @@ LogWriter::LogWriter(Device& device, const Geometry& geometry, SegmentTable& seg
       batches_(&memory),
       waiters_(&memory),
       ready_waiters_(&memory),
-      delayed_waiters_(&memory),
-      backpressure_timer_(device.get_loop()) {
-  device_.set_failure_listener([this] {
-    complete_waiters(delayed_waiters_);
-    complete_waiters(waiters_);
-  });
+      throttle_(device, segments) {
+  device_.set_failure_listener([this] { complete_waiters(waiters_); });
 }
 
 void LogWriter::start(const LogCursor& cursor) {
@@ -95,9 +91,9 @@ bool LogWriter::can_accept_records() const {
 }
 
 void LogWriter::wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done,
-                                   bool has_data) {
+                                   uint64_t block_count) {
   Waiter waiter{
-      .position = position, .owner = owner, .has_data = has_data, .done = std::move(done)};
+      .position = position, .owner = owner, .block_count = block_count, .done = std::move(done)};
   if (position <= durable_position_ || device_.is_failed()) {
     ready_waiters_.push_back(std::move(waiter));
   } else if (waiters_.empty() || waiters_.back().position <= position) {
@@ -110,7 +106,8 @@ void LogWriter::wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Co
 }
 
 void LogWriter::mark_deleted(ReplicaKey owner) {
-  for (auto* waiters : {&waiters_, &ready_waiters_, &delayed_waiters_}) {
+  throttle_.mark_deleted(owner);
+  for (auto* waiters : {&waiters_, &ready_waiters_}) {
     for (Waiter& waiter : *waiters) {
       if (waiter.owner == owner) waiter.error = IoError::kDeleted;
     }
@@ -235,31 +232,14 @@ void LogWriter::handle_completed_write(uint64_t position) {
   complete_waiters(waiters_);
 }
 
-bool LogWriter::apply_backpressure(Waiter& waiter) {
-  if (device_.is_failed() || !(waiter.has_data || delayed_owners_.contains(waiter.owner)))
-    return false;
-  if (!backpressure_timer_.is_running()) {
-    const Duration delay = segments_.get_backpressure_delay();
-    if (delay == Duration::zero()) return false;
-    backpressure_timer_.start(delay, [this] {
-      delayed_owners_.clear();
-      complete_waiters(delayed_waiters_);
-    });
-  }
-  waiter.has_data = false;  // It is delayed only once.
-  delayed_owners_.insert(waiter.owner);
-  delayed_waiters_.push_back(std::move(waiter));
-  return true;
-}
-
 void LogWriter::complete_waiters(std::pmr::deque<Waiter>& waiters) {
   // Waiters that these completions add run in a later call.
   for (size_t count = waiters.size(); count > 0; --count) {
     if (waiters.front().position > durable_position_ && !device_.is_failed()) return;
     Waiter waiter = std::move(waiters.front());
     waiters.pop_front();
-    if (apply_backpressure(waiter)) continue;
-    waiter.done(waiter.error == IoError::kNone ? device_.get_error() : waiter.error);
+    throttle_.complete_request(waiter.owner, waiter.block_count, waiter.error,
+                               std::move(waiter.done));
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "store/device/device.h"
 #include "store/format/log_format.h"
+#include "store/log/write_throttle.h"
 #include "store/space/checkpoint_trigger.h"
 #include "store/space/segment_recycler.h"
 
@@ -33,10 +34,10 @@ class LogWriter {
   uint64_t get_end_position() const { return cursor_.position + (has_open_batch_ ? 1 : 0); }
   uint64_t get_durable_position() const { return durable_position_; }
   uint64_t get_nonce() const { return cursor_.nonce; }
-  // Runs `done` when all batches below `position` are durable. `owner` may be zero. While cleaning
-  // is behind, a completion with `has_data` is delayed, and so are the later ones of its owner.
+  // Runs `done` when all batches below `position` are durable, and the WriteThrottle has admitted
+  // the `block_count` data blocks that it acknowledges. `owner` may be zero.
   void wait_until_durable(uint64_t position, ReplicaKey owner, Disk::Completion done,
-                          bool has_data = false);
+                          uint64_t block_count = 0);
   // The pending completions of `owner` will receive kDeleted.
   void mark_deleted(ReplicaKey owner);
   // Closes the open batch, and returns where the next one starts.
@@ -67,7 +68,7 @@ class LogWriter {
     uint64_t position = 0;
     ReplicaKey owner = 0;
     IoError error = IoError::kNone;
-    bool has_data = false;
+    uint64_t block_count = 0;
     Disk::Completion done;
   };
 
@@ -77,8 +78,6 @@ class LogWriter {
   void submit_batches();
   void write_batch(Batch& batch);
   void handle_completed_write(uint64_t position);
-  // Takes `waiter` if it must be delayed.
-  bool apply_backpressure(Waiter& waiter);
   void complete_waiters(std::pmr::deque<Waiter>& waiters);
 
   Device& device_;
@@ -93,11 +92,9 @@ class LogWriter {
   size_t submitted_count_ = 0;      // A prefix of `batches_`.
   bool has_open_batch_ = false;     // The last of `batches_`.
   bool is_processing_scheduled_ = false;
-  std::pmr::deque<Waiter> waiters_;          // By position.
-  std::pmr::deque<Waiter> ready_waiters_;    // Their position was durable from the start.
-  std::pmr::deque<Waiter> delayed_waiters_;  // They are durable, and wait for the timer.
-  absl::btree_set<ReplicaKey> delayed_owners_;
-  Timer backpressure_timer_;
+  std::pmr::deque<Waiter> waiters_;        // By position.
+  std::pmr::deque<Waiter> ready_waiters_;  // Their position was durable from the start.
+  WriteThrottle throttle_;
 };
 
 }  // namespace remora::store

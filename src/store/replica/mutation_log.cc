@@ -59,7 +59,7 @@ IoError MutationLog::append(ReplicaState& state, const RecordView& view, Replica
   if (throttled != nullptr) {
     throttled->push_back(std::move(done));
   } else {
-    wait_until_durable(state, std::move(done), !view.data.empty());
+    wait_until_durable(state, std::move(done), view.checksums.size());
   }
   return IoError::kNone;
 }
@@ -249,10 +249,11 @@ void MutationLog::apply_record(ReplicaState& state, const LogRecord& record) {
   }
 }
 
-void MutationLog::wait_until_durable(ReplicaState& state, Replica::Completion done, bool has_data) {
+void MutationLog::wait_until_durable(ReplicaState& state, Replica::Completion done,
+                                     uint64_t block_count) {
   log_pending_commit(state);
   log_.wait_until_durable(state.get_log_progress().end_position, state.get_key(), std::move(done),
-                          has_data);
+                          block_count);
 }
 
 void MutationLog::record_runs(ReplicaState& state, std::span<const BlockRun> runs,

@@ -57,7 +57,7 @@ class MutationLog {
   IoError admit_record(std::span<const uint32_t> checksums, Bytes data) const;
   void log_pending_commit(ReplicaState& state);
   void apply_record(ReplicaState& state, const LogRecord& record);
-  void wait_until_durable(ReplicaState& state, Replica::Completion done, bool has_data = false);
+  void wait_until_durable(ReplicaState& state, Replica::Completion done, uint64_t block_count = 0);
   void record_runs(ReplicaState& state, std::span<const BlockRun> runs,
                    std::span<const uint32_t> checksums, std::span<const Address> addresses);
 

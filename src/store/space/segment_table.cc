@@ -11,7 +11,8 @@ namespace {
 constexpr uint64_t kOverheadSegments = 4;
 // Lending leaves this many free, so that cleaning can resume.
 constexpr uint64_t kUnlentSegments = kLogReserveSegments + 2;
-// Slows a volume with its whole window in flight to less than cleaning frees.
+// Per block, when half of the range of backpressure is used: 160 MB/s.
+constexpr Duration kMidpointBackpressureDelay = 25us;
 constexpr Duration kMaxBackpressureDelay = 250ms;
 
 // Cleaning slows down sharply above this utilization.
@@ -220,10 +221,14 @@ double SegmentTable::get_position_between(SpaceLevel high, SpaceLevel low) const
 Duration SegmentTable::get_backpressure_delay() const {
   constexpr SpaceLevel kLevel = SpaceLevel::kBackpressure;
   // Waiting frees nothing in a store that is full of live data.
-  if (!is_free_space_below(kLevel) || live_blocks_ >= nearly_full_blocks_) return Duration::zero();
-  const uint64_t range = get_level_segments(kLevel) - kDataReserveSegments;
-  const uint64_t deficit = std::min(range, get_level_segments(kLevel) + 1 - get_usable_count());
-  return kMaxBackpressureDelay * deficit * deficit * deficit / (range * range * range);
+  if (!is_free_space_below(kLevel) ||
+      live_blocks_ >= compute_max_live_blocks(geometry_, lent_count_))
+    return Duration::zero();
+  const uint64_t usable_count = get_usable_count();
+  if (usable_count <= kDataReserveSegments + 1) return kMaxBackpressureDelay;
+  const double ratio =
+      (get_level_segments(kLevel) + 1.0 - usable_count) / (usable_count - kDataReserveSegments - 1);
+  return std::chrono::round<Duration>(kMidpointBackpressureDelay * ratio * ratio * ratio);
 }
 
 uint64_t SegmentTable::get_level_segments(SpaceLevel level) const {

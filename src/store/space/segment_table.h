@@ -90,8 +90,8 @@ class SegmentTable {
   // Maps the free space linearly, so that `high` is 0 and `low` is 1. Counts cleaned segments as
   // free, and the whole cleaning reserve as used.
   double get_position_between(SpaceLevel high, SpaceLevel low) const;
-  // How long to delay acknowledgements, so that writers slow down to the speed of cleaning instead
-  // of being refused. Zero unless cleaning is far behind.
+  // The time between the acknowledgements of two data blocks that slows writers down to the speed
+  // of cleaning. Zero unless cleaning is far behind.
   Duration get_backpressure_delay() const;
   bool has_space_for_data() const { return get_usable_count() > kDataReserveSegments; }
   void set_growth_state(GrowthState state) { growth_state_ = state; }
