@@ -12,9 +12,12 @@ int main(int argc, char** argv) try {
   add_size("--data", options.data_bytes, "The size of all replicas together")->required();
   add_size("--capacity", options.capacity_bytes, "The size of the disk")->required();
   app.add_option("--replicas", options.replica_count, "Their number")->check(CLI::PositiveNumber);
+  CLI::Option* const page_starts = app.add_flag("--page-starts", options.fills_page_starts,
+                                                "Use only the first block of each page of the map");
   app.add_option("--chunk-blocks", options.filled_chunk_blocks,
                  "Use only this many blocks of each chunk")
-      ->check(CLI::Range(uint64_t{1}, remora::kBlocksPerChunk));
+      ->check(CLI::Range(uint64_t{1}, remora::kBlocksPerChunk))
+      ->excludes(page_starts);
   add_size("--map-cache", options.store.map_cache_bytes, "As map_cache in a host's configuration");
   add_size("--segment", options.store.segment_bytes, "The segment size of a new store");
   add_size("--checkpoint-interval", options.store.checkpoint_interval_bytes,
@@ -27,7 +30,8 @@ int main(int argc, char** argv) try {
                  "Records of a replica between its snapshots, of which the last 64 are kept");
   app.add_option("--reads", options.read_count, "Then read this many random blocks");
   app.add_flag("--copy", options.copies_replica,
-               "Then copy a replica as a fill does, and delete the copy");
+               "Then copy a replica as a fill does, and delete the copy")
+      ->excludes(page_starts);
   app.add_flag("--crash", options.crashes, "End with a full log instead of a checkpoint");
   app.add_flag("--cold", options.drops_page_cache, "First drop the map from the page cache");
   CLI11_PARSE(app, argc, argv);

@@ -11,6 +11,7 @@
 #include "disk/ring_disk.h"
 #include "os/process.h"
 #include "reactor/reactor.h"
+#include "store/format/map_types.h"
 #include "store/rocksdb_store.h"
 
 namespace remora::store_bench {
@@ -174,15 +175,17 @@ class ScaleBenchmark {
   }
 
   void fill_replicas() {
+    const uint64_t stride_blocks =
+        options_.fills_page_starts ? store::kBlocksPerPage : kMaxTransferBlocks;
+    const uint64_t record_blocks = options_.fills_page_starts ? 1 : kMaxTransferBlocks;
     const Instant start = reactor_->get_time();
     for (uint64_t id = store_->get_replicas().size() + 1; id <= options_.replica_count; ++id) {
       Replica& replica =
           store_->create_replica({ReplicaId(id), VolumeId(id), chunk_count_}, kEpoch);
       for (ChunkIndex chunk; chunk.value() < chunk_count_; ++chunk) {
-        for (uint64_t offset = 0; offset < options_.filled_chunk_blocks;
-             offset += kMaxTransferBlocks) {
+        for (uint64_t offset = 0; offset < options_.filled_chunk_blocks; offset += stride_blocks) {
           append_blocks(replica, get_first_block(chunk) + offset,
-                        std::min(kMaxTransferBlocks, options_.filled_chunk_blocks - offset));
+                        std::min(record_blocks, options_.filled_chunk_blocks - offset));
           if (batch_blocks_ >= kBatchBlocks) finish_batch();
         }
       }
@@ -229,7 +232,9 @@ class ScaleBenchmark {
   Replica& draw_replica() { return *replicas_[random_() % replicas_.size()]; }
   BlockIndex draw_block() {
     const ChunkIndex chunk(random_() % chunk_count_);
-    return get_first_block(chunk) + (random_() % options_.filled_chunk_blocks);
+    const uint64_t offset = random_() % options_.filled_chunk_blocks;
+    return get_first_block(chunk) + offset -
+           (options_.fills_page_starts ? offset % store::kBlocksPerPage : 0);
   }
 
   void read_randomly() {

@@ -15,6 +15,8 @@ struct BenchmarkOptions {
   uint64_t replica_count = 144;
   // A new replica gets this many blocks at the start of each chunk.
   uint64_t filled_chunk_blocks = kBlocksPerChunk;
+  // Instead, it gets the first block of each page, and so the directory of a dense replica.
+  bool fills_page_starts = false;
   double write_seconds = 0;
   double write_rate = std::numeric_limits<double>::infinity();  // Per second.
   uint64_t snapshot_interval = 0;  // In records of one replica. Zero disables snapshots.
