@@ -130,6 +130,8 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   file.read_sizes("capacity", directories.size(), capacities, validate_capacity);
   config.store.is_thin = false;
   file.read_boolean("thin", config.store.is_thin);
+  config.store.discards_free_segments = true;
+  file.read_boolean("discard", config.store.discards_free_segments);
   file.read_boolean("recycle_segments", config.store.can_recycle_segments);
   std::string fault_path;
   file.read_optional_path("disk_fault_file", fault_path);

@@ -278,6 +278,7 @@ class FileDataDirectory final : public StoppableDataDirectory {
     files.options.is_format_requested = mode == OpenMode::kFormat;
     REMORA_ASSIGN_OR_RETURN(files.log, open_disk_file(log_path_, size_bytes_, allocation, stop));
     if (mode == OpenMode::kFormat) REMORA_RETURN_IF_ERROR(destroy_rocksdb_map_database(map_path_));
+    files.options.discards_free_segments &= fs::is_block_file(log_path_);
     files.options.can_lend_segments = can_lend_segments(files.log);
     if (files.options.can_lend_segments) {
       // The map needs space for its patches and for the output of a compaction.

@@ -43,6 +43,10 @@ class FaultyDisk final : public Disk {
     submit_request(std::bind_front(&Disk::deallocate, disk_.get(), offset_bytes, size_bytes),
                    /*needs_space=*/false, std::move(done));
   }
+  void discard(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override {
+    submit_request(std::bind_front(&Disk::discard, disk_.get(), offset_bytes, size_bytes),
+                   /*needs_space=*/false, std::move(done));
+  }
 
  private:
   struct Request {

@@ -1,7 +1,9 @@
 #include "disk/ring_disk.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -110,6 +112,10 @@ void RingDisk::deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion
   start_operation({OperationType::kDeallocate, offset_bytes, size_bytes, {}, std::move(done)});
 }
 
+void RingDisk::discard(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
+  start_operation({OperationType::kDiscard, offset_bytes, size_bytes, {}, std::move(done)});
+}
+
 void RingDisk::start_operation(Operation operation) {
   REMORA_CHECK(operation.offset_bytes % kBlockBytes == 0);
   REMORA_CHECK(operation.size_bytes % kBlockBytes == 0);
@@ -162,6 +168,7 @@ ProgressTracker& RingDisk::get_progress(OperationType type) {
 
 // Requests to a stalled device would also occupy the kernel's workers, which other disks need.
 bool RingDisk::may_block_reactor(OperationType type, Instant now) {
+  if (type == OperationType::kDiscard) return true;  // Linux 6.1 has no such ring operation.
   if (is_in_memory_) return false;
   const bool is_write = type == OperationType::kWrite || type == OperationType::kSyncedWrite;
   const ProgressTracker& progress = get_progress(type);
@@ -200,6 +207,9 @@ int RingDisk::run_system_call(const Operation& operation) const {
       result =
           fallocate(file_.get(), operation.get_flags(), offset, static_cast<off_t>(size_bytes));
       break;
+    case OperationType::kDiscard:
+      result = ioctl(file_.get(), BLKDISCARD, std::array{offset_bytes, size_bytes}.data());
+      break;
   }
   return result < 0 ? -errno : static_cast<int>(result);
 }
@@ -235,6 +245,8 @@ void RingDisk::prepare_request(uint32_t slot_index) {
           request, file_.get(), slots_[slot_index].get_flags(), static_cast<off_t>(offset_bytes),
           static_cast<off_t>(is_sliced(slots_[slot_index]) ? kAllocationSliceBytes : size_bytes));
       break;
+    case OperationType::kDiscard:
+      REMORA_CHECK(false);
   }
   io_uring_sqe_set_data64(request, slot_index);
 }
@@ -284,6 +296,7 @@ void RingDisk::handle_result(uint32_t slot_index, int result) {
   if (result == 0 && operation.buffer.size() > 0) result = -ENODATA;
   // A block device has nothing to reserve, and some file systems cannot reserve.
   if (result == -EOPNOTSUPP && operation.type == OperationType::kAllocate) result = 0;
+  if (result == -EOPNOTSUPP && operation.type == OperationType::kDiscard) result = 0;
   // Nothing in a deleted file is durable.
   const bool is_sync =
       operation.type == OperationType::kSyncedWrite || operation.type == OperationType::kSync;
@@ -299,8 +312,8 @@ void RingDisk::handle_result(uint32_t slot_index, int result) {
 }
 
 IoError RingDisk::report_failure(const Operation& operation, int error_number) const {
-  static constexpr std::array kTypeNames{"read", "write",        "synced write",
-                                         "sync", "deallocation", "allocation"};
+  static constexpr std::array kTypeNames{"read",         "write",      "synced write", "sync",
+                                         "deallocation", "allocation", "discard"};
   spdlog::error("{} of {} failed at offset_bytes={} size_bytes={}: {}",
                 kTypeNames.at(static_cast<size_t>(operation.type)), path_, operation.offset_bytes,
                 operation.size_bytes, std::generic_category().message(error_number));

@@ -39,9 +39,19 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   void sync(Completion done) override;
   void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
   void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
+  // Requires a block device.
+  void discard(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
 
  private:
-  enum class OperationType : uint8_t { kRead, kWrite, kSyncedWrite, kSync, kDeallocate, kAllocate };
+  enum class OperationType : uint8_t {
+    kRead,
+    kWrite,
+    kSyncedWrite,
+    kSync,
+    kDeallocate,
+    kAllocate,
+    kDiscard
+  };
   struct Operation {
     int get_flags() const;  // Of pwritev2() or fallocate().
 

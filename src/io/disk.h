@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "base/buffer.h"
 #include "base/callback.h"
@@ -33,6 +34,10 @@ class Disk {
   virtual void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) = 0;
   // Returns the range to the file system. It then reads as zeros, as a new file does.
   virtual void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) = 0;
+  // Tells a block device that the range is unused. Its contents are then unspecified.
+  virtual void discard(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
+    deallocate(offset_bytes, size_bytes, std::move(done));
+  }
 };
 
 }  // namespace remora

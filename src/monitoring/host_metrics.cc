@@ -124,6 +124,8 @@ void add_store_metrics(MetricSet& metrics, const proto::StoreStatistics& store) 
               store.appended_bytes() + store.filled_bytes());
   add_counter("store_recycled_bytes_total", "Guests' data that was written over garbage.",
               store.recycled_bytes());
+  add_counter("store_discarded_bytes_total", "Free space that was discarded on the device.",
+              store.discarded_bytes());
   add_counter("store_throttled_writes_total", "Writes that were delayed to the speed of cleaning.",
               store.throttled_write_count());
   add_counter("store_read_errors_total", "Reads that the device failed.", store.read_error_count());

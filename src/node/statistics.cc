@@ -79,6 +79,7 @@ proto::StoreStatistics describe_store(const MemberContext& context) {
   statistics.set_appended_bytes(activity.appended_bytes);
   statistics.set_recycled_bytes(activity.recycled_bytes);
   statistics.set_throttled_write_count(activity.throttled_write_count);
+  statistics.set_discarded_bytes(activity.discarded_bytes);
   statistics.set_map_written_bytes(activity.map_written_bytes);
   statistics.set_cleaning_pressure(activity.cleaning_pressure);
   uint64_t damaged_block_count = 0;

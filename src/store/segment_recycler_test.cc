@@ -1,4 +1,5 @@
 // The reuse of garbage blocks by a full store.
+#include "store/test_intercepting_disk.h"
 #include "store/test_store_fixture.h"
 
 namespace remora::store {
@@ -7,34 +8,6 @@ namespace {
 constexpr uint64_t kSegmentCount = 256;
 constexpr uint64_t kCapacityBlocks = kSegmentCount * kMinSegmentBytes / kBlockBytes;
 constexpr uint64_t kBlockCount = kCapacityBlocks * 70 / 100 / 8 * 8;
-
-// Never performs or completes the writes for which `is_dropped` is true.
-class DroppingDisk final : public Disk {
- public:
-  explicit DroppingDisk(Disk& disk) : disk_(disk) {}
-
-  uint64_t get_size_bytes() const override { return disk_.get_size_bytes(); }
-  void read(uint64_t offset_bytes, Buffer buffer, Completion done) override {
-    disk_.read(offset_bytes, std::move(buffer), std::move(done));
-  }
-  void write(uint64_t offset_bytes, Buffer buffer, Durability durability,
-             Completion done) override {
-    if (is_dropped && is_dropped(offset_bytes, buffer.bytes())) return;
-    disk_.write(offset_bytes, std::move(buffer), durability, std::move(done));
-  }
-  void sync(Completion done) override { disk_.sync(std::move(done)); }
-  void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override {
-    disk_.allocate(offset_bytes, size_bytes, std::move(done));
-  }
-  void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override {
-    disk_.deallocate(offset_bytes, size_bytes, std::move(done));
-  }
-
-  std::function<bool(uint64_t offset_bytes, Bytes data)> is_dropped;
-
- private:
-  Disk& disk_;
-};
 
 class SegmentRecyclerTest : public StoreFixture {
  protected:
@@ -64,7 +37,7 @@ class SegmentRecyclerTest : public StoreFixture {
            kWrittenBlocks;
   }
 
-  DroppingDisk dropping_disk{disk};
+  InterceptingDisk dropping_disk{disk};
 };
 
 // Each write has a header block. Superblocks and attestations add the rest.

@@ -19,6 +19,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                }),
       pool(device, geometry, segments, [this] { cleaner.schedule_cleaning(); }),
       recycler(device, geometry, segments, trigger),
+      discarder(device, geometry, segments),
       pages(geometry),
       cache(device, pages,
             options.map_cache_bytes.value_or(
@@ -43,6 +44,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                    [this] {
                      recycler.handle_checkpoint(checkpointer.get_durable_checkpoint());
                      pool.schedule_maintenance();
+                     discarder.schedule_discards();
                      cleaner.schedule_cleaning();
                    }),
       cleaner({device, geometry, replicas, versions, checkpointer}, segments, trigger,

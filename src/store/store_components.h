@@ -8,6 +8,7 @@
 #include "store/replica/block_lister.h"
 #include "store/replica/block_reader.h"
 #include "store/replica/mutation_log.h"
+#include "store/space/segment_discarder.h"
 #include "store/space/segment_pool.h"
 
 namespace remora::store {
@@ -32,6 +33,7 @@ struct StoreComponents {
   SegmentTable segments;
   SegmentPool pool;
   SegmentRecycler recycler;
+  SegmentDiscarder discarder;
   PageStorage pages;
   PageCache cache;
   MapMerger merger;

@@ -203,6 +203,13 @@ def test_store_on_a_block_device(cluster, tmp_path):
         guest.check_content()
         guest.volume.wait_until_converged()
         assert bytes(guest.expected[:4096]) in image.read_bytes()
+
+        large = create_filled_guest(cluster, 64 * MIB, "large")
+        allocated_bytes = image.stat().st_blocks * 512
+        large.trim(0, 64 * MIB)
+        wait_until(lambda: image.stat().st_blocks * 512 < allocated_bytes - 32 * MIB,
+                   description="discards of the free segments, which punch holes in the image")
+        guest.check_content()
     finally:
         run_tool("losetup", "--detach", device)  # Takes effect when the daemon closes it.
 

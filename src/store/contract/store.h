@@ -251,8 +251,9 @@ struct StoreActivity {
   uint64_t filled_bytes = 0;   // Accepted by write_blocks().
   uint64_t cleaned_bytes = 0;  // Of whole segments.
   uint64_t map_written_bytes = 0;
-  uint64_t appended_bytes = 0;  // Accepted by append().
-  uint64_t recycled_bytes = 0;  // Appended data that has overwritten garbage.
+  uint64_t appended_bytes = 0;   // Accepted by append().
+  uint64_t recycled_bytes = 0;   // Appended data that has overwritten garbage.
+  uint64_t discarded_bytes = 0;  // Of free segments.
   uint64_t throttled_write_count = 0;
   double cleaning_pressure = 0;  // From 0 while cleaning is idle to 1 at its full speed.
   bool is_unresponsive = false;  // The data file has stopped completing requests.

@@ -27,6 +27,7 @@ class BackgroundQueue {
   explicit BackgroundQueue(EventLoop& loop) : loop_(loop) {}
 
   void record_guest_request() { idle_time_ = loop_.get_time() + kIdleDelay; }
+  bool has_active_guests() const { return loop_.get_time() < idle_time_; }
   // For cleaning, which must not yield while space runs out.
   void set_extra_window(uint64_t size_bytes) { extra_window_bytes_ = size_bytes; }
   // Runs `start`, possibly at once and in order of submission. finish_request() must follow it.

@@ -136,6 +136,17 @@ void Device::deallocate(Address address, uint64_t block_count, Disk::Completion 
                    wrap_disk_completion(std::move(done)));
 }
 
+void Device::discard(Address address, uint64_t block_count, Disk::Completion done) {
+  if (reject_if_failed(done)) return;
+  activity_.discarded_bytes += block_count * kBlockBytes;
+  disk_requests_.record_start();
+  disk_.discard(address.value() * kBlockBytes, block_count * kBlockBytes,
+                lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+                  count_completion();
+                  done(error);
+                }));
+}
+
 void Device::read_map(MapDatabase::ReadJob job, Disk::Completion done) {
   if (reject_if_failed(done)) return;
   database_.read(std::move(job), wrap_map_completion(map_reads_, std::move(done)));

@@ -92,6 +92,8 @@ class Device {
   void try_deallocate(Address address, uint64_t block_count, Disk::Completion done);
   void allocate(Address address, uint64_t block_count, Disk::Completion done);
   void deallocate(Address address, uint64_t block_count, Disk::Completion done);
+  // A failure leaves the device in service.
+  void discard(Address address, uint64_t block_count, Disk::Completion done);
   // A failure leaves the device in service. The caller repeats the read in a job.
   template <class Function>
   void read_page_extent(const PageExtent& extent, Function done) {

@@ -42,6 +42,8 @@ struct StoreOptions {
   // A full store writes appended data over garbage blocks. Otherwise it writes only sequentially,
   // with fewer requests and about three times the bytes; see journal/recycling.md.
   bool can_recycle_segments = true;
+  // For a block device. A thin store deallocates them instead.
+  bool discards_free_segments = false;
   // Used when the store is formatted: a multiple of kBlockBytes, at least kMinSegmentBytes. Zero
   // selects 512 KiB to 32 MiB by the disk's size.
   uint64_t segment_bytes = 0;

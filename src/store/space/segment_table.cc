@@ -100,6 +100,15 @@ bool SegmentTable::restore_lent_segment(SegmentIndex index) {
   return true;
 }
 
+std::optional<SegmentIndex> SegmentTable::take_surplus_segment() {
+  if (is_free_space_below(SpaceLevel::kRecycling)) return std::nullopt;
+  if (free_.count_backed(Backing::kUnknown) > 0) return free_.take_highest(Backing::kUnknown);
+  // The log and cleaning reuse this many before the next checkpoint frees more.
+  if (free_.count_backed(Backing::kWritten) <= 2 * geometry_.get_cleaning_round_segments())
+    return std::nullopt;
+  return free_.take_highest(Backing::kWritten);
+}
+
 void SegmentTable::count_lent_segment() {
   nearly_full_blocks_ = compute_nearly_full_blocks(geometry_, replica_count_, ++lent_count_);
 }

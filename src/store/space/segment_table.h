@@ -54,6 +54,9 @@ class SegmentTable {
   std::optional<SegmentIndex> lend_segment();
   // The same for a segment with a hole, before finish_recovery(). Returns false unless it is free.
   bool restore_lent_segment(SegmentIndex index);
+  // Removes a free segment that may have contents, and that is not among the next to be allocated.
+  // The caller returns it to get_free_segments().
+  std::optional<SegmentIndex> take_surplus_segment();
   void hold(SegmentIndex index);
   void release(SegmentIndex index);
   // The live blocks of a held segment were relocated, so it is expected to be free once
