@@ -54,15 +54,21 @@ IoError Device::record_result(IoError error) {
 
 void Device::write(Address address, Buffer buffer, Disk::Durability durability,
                    Disk::Completion done) {
-  submit_write({address, std::move(buffer), durability, std::move(done)});
+  submit_write({address, std::move(buffer), durability,
+                /*checks_map=*/durability == Disk::Durability::kSynced, std::move(done)});
+}
+
+void Device::write_batch_part(Address address, Buffer buffer, Disk::Completion done) {
+  submit_write({address, std::move(buffer), Disk::Durability::kSynced, /*checks_map=*/false,
+                std::move(done)});
 }
 
 void Device::submit_write(Write write) {
   if (reject_if_failed(write.done)) return;
   activity_.written_bytes += write.buffer.size();
   disk_requests_.record_start();
-  const WriteSlot slot =
-      writes_.insert({write.address, write.buffer, write.durability, std::move(write.done)});
+  const WriteSlot slot = writes_.insert(
+      {write.address, write.buffer, write.durability, write.checks_map, std::move(write.done)});
   disk_.write(
       write.address.value() * kBlockBytes, std::move(write.buffer), write.durability,
       lifetime_.guard([this, slot](IoError error) { finish_write(writes_.remove(slot), error); }));
@@ -70,7 +76,7 @@ void Device::submit_write(Write write) {
 
 void Device::finish_write(Write write, IoError error) {
   count_completion();
-  if (write.durability == Disk::Durability::kSynced) detect_deleted_map();
+  if (write.checks_map) detect_deleted_map();
   if (error != IoError::kNoSpace || !waits_for_space_) return write.done(record_result(error));
   blocked_writes_.push_back(std::move(write));
   if (retry_timer_.is_running()) return;

@@ -34,7 +34,7 @@ class Device {
   bool is_failed() const { return !health_.ok(); }
   StoreActivity& get_activity() { return activity_; }
   // Takes the device out of service if a file of the map was deleted, without which nothing in the
-  // data file is durable. Each synced write calls it before it completes.
+  // data file is durable. A synced write() calls it before it completes.
   void detect_deleted_map();
   // True if the data file or the map database has stopped completing requests. Call it
   // periodically.
@@ -81,6 +81,8 @@ class Device {
   }
 
   void write(Address address, Buffer buffer, Disk::Durability durability, Disk::Completion done);
+  // One of a batch's synced writes. The caller calls detect_deleted_map() after the last.
+  void write_batch_part(Address address, Buffer buffer, Disk::Completion done);
 
   // As read() and an unsynced write(), but through the BackgroundQueue.
   void read_in_background(Address address, const Buffer& buffer, Disk::Completion done);
@@ -117,6 +119,7 @@ class Device {
     Address address;
     Buffer buffer;
     Disk::Durability durability{};
+    bool checks_map = false;
     Disk::Completion done;
   };
   using WriteSlot = SlotPool<Write>::Slot;

@@ -208,13 +208,13 @@ void LogWriter::write_batch(Batch& batch) {
   const auto done = [this, position = batch.header.position](IoError error) {
     if (error == IoError::kNone) handle_completed_write(position);
   };
-  device_.write(batch.header.address,
-                batch.buffer.slice(0, (1 + batch.header.data_block_count) * kBlockBytes),
-                Disk::Durability::kSynced, done);
+  device_.write_batch_part(batch.header.address,
+                           batch.buffer.slice(0, (1 + batch.header.data_block_count) * kBlockBytes),
+                           done);
   for (const auto& [address, first_index, block_count] : batch.external_extents) {
-    device_.write(address,
-                  batch.external_buffer.slice(first_index * kBlockBytes, block_count * kBlockBytes),
-                  Disk::Durability::kSynced, done);
+    device_.write_batch_part(
+        address, batch.external_buffer.slice(first_index * kBlockBytes, block_count * kBlockBytes),
+        done);
   }
 }
 
@@ -222,6 +222,8 @@ void LogWriter::handle_completed_write(uint64_t position) {
   Batch& batch = batches_[position - durable_position_];
   ++batch.completed_write_count;
   if (!batch.is_durable()) return;
+  device_.detect_deleted_map();
+  if (device_.is_failed()) return;
   while (!batches_.empty() && batches_.front().is_durable()) {
     batches_.pop_front();
     --submitted_count_;
