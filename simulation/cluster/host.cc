@@ -78,7 +78,7 @@ void Host::start_daemon() {
                                  environment_.etcd.read(metadata::get_host_key(get_name())))
                                  .value_or(proto::HostRecord())
                                  .address();
-  NodeThreads threads{.control = {process_, network_}, .bulk = {bulk_loop_, network_}};
+  NodeThreads threads{.control = {process_, network_}, .bulk = {{bulk_loop_, network_}}};
   for (ThreadLoop& loop : io_loops_) threads.io.push_back({loop, network_});
   for (size_t index = std::min(directories.size(), io_loops_.size() / 2); index < io_loops_.size();
        ++index) {

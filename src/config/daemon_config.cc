@@ -25,6 +25,7 @@ constexpr uint64_t kMinCapacityBytes = 32 * kMiB;
 constexpr uint64_t kMinCopyBytesPerSecond = kMiB;
 // A copy_rate_max below this has lost its unit. One above it is a deliberate limit.
 constexpr uint64_t kUnitlessCopyRateThreshold = 64 * kKiB;
+constexpr int kMaxDscp = 63;
 constexpr size_t kMaxSocketDirectoryBytes =
     sizeof(sockaddr_un::sun_path) - sizeof("/0123456789abcdef.sock");
 
@@ -138,6 +139,7 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
   file.read_path("socket_directory", config.socket_directory, validate_socket_directory);
   file.read_size("copy_rate_min", kOptional, config.node.copy_rates.min_bytes_per_second);
   file.read_size("copy_rate_max", kOptional, config.node.copy_rates.max_bytes_per_second);
+  file.read_count("copy_dscp", kOptional, config.node.copy_dscp, kMaxDscp);
   file.read_cores("reserved_cores", config.reserved_cores);
   const auto reserved_count = static_cast<int>(config.reserved_cores.size());
   config.io_thread_count = reserved_count > 0

@@ -55,12 +55,14 @@ TEST_F(ConfigTest, ResolvesPathsFromTheFileAndKeepsDefaults) {
 TEST_F(ConfigTest, ReadsOptionalKeys) {
   const auto config = load_node_text(std::string(kNodeConfig) + R"(copy_rate_min = 1_048_576
 copy_rate_max = "3 mib"
+copy_dscp = 8
 map_cache = "1G"
 scrub_period_seconds = 0.25
 log_level = "debug")");
   ASSERT_TRUE(config.ok()) << config.status();
   EXPECT_EQ(config->node.copy_rates.min_bytes_per_second, kMiB);
   EXPECT_EQ(config->node.copy_rates.max_bytes_per_second, 3 * kMiB);
+  EXPECT_EQ(config->node.copy_dscp, 8);
   EXPECT_EQ(config->store.map_cache_bytes, kGiB);
   EXPECT_EQ(config->store.scrub_period, 250ms);
   EXPECT_EQ(config->daemon.log_level, "debug");
@@ -142,6 +144,7 @@ TEST_F(ConfigTest, NamesTheLineAndTheExpectedForm) {
       {R"(["etcd.test:2379", "[fd00::1]:2379"])", "\"a:1\"", "expected an array"},
       {last_line, last_line + "name = \"again\"", "node.toml:11: "},
       {last_line, last_line + "[node]", "node.toml:11: unknown key 'node'"},
+      {last_line, last_line + "copy_dscp = 64", "copy_dscp: expected at most 63"},
       {last_line, last_line + "copy_rate_min = 0", "expected a size above zero"},
       {last_line, last_line + "scrub_period_seconds = \"7d\"", "expected an unquoted number"},
       {last_line, last_line + "scrub_period_seconds = nan", "expected seconds between"},

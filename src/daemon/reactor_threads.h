@@ -38,12 +38,14 @@ class ReactorThreads {
     std::thread thread;
   };
 
-  ReactorThreads(Reactor& control, Network& network) : control_(control), network_(network) {}
+  ReactorThreads(Reactor& control, Network& network, size_t io_thread_count)
+      : control_(control), network_(network), io_thread_count_(io_thread_count) {}
   void finish_io_thread(size_t thread_index);
 
   Reactor& control_;
   Network& network_;
-  std::vector<Thread> threads_;  // The bulk thread is the last.
+  std::vector<Thread> threads_;  // The I/O threads, then the bulk threads.
+  const size_t io_thread_count_;
   std::unique_ptr<VolumeLoops> volume_loops_;
   std::function<void(size_t)> on_exit_;
 };

@@ -42,7 +42,7 @@ struct Node::Services {
              node.stores_.get_boot_count(),
              node.options_.process_ids},
         store_replacer(host, node.stores_, server),
-        bulk_relay(node.threads_.bulk),
+        bulk_relay(node.threads_.bulk, node.options_.copy_dscp),
         workers(
             {host, node.key_values_, server, bulk_relay, node.exporter_, node.options_.copy_rates},
             node.threads_, node.stores_.get_directory_count(),

@@ -23,6 +23,7 @@ struct NodeOptions {
   std::string replaced_address;  // See DuplicateHostCheck.
   // Bounds of the rate at which each store sends background copies, and receives them.
   CopyRates copy_rates{.min_bytes_per_second = 64 * kMiB, .max_bytes_per_second = 4 * kGiB};
+  int copy_dscp = 0;  // Marks the packets of their connections.
   ProcessIds process_ids{};
   // Empty, or one element for each data directory, in memory that outlives the process: each is
   // zero, or exactly as the previous daemon left it. See RestartEvidence.

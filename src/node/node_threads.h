@@ -16,8 +16,8 @@ struct NodeThread {
 // They need not be distinct.
 struct NodeThreads {
   NodeThread control;
-  NodeThread bulk;
-  std::vector<NodeThread> io;  // Not empty. The loop of every data directory is one of these.
+  std::vector<NodeThread> bulk;  // Not empty.
+  std::vector<NodeThread> io;    // Not empty. The loop of every data directory is one of these.
   // Not empty. Each volume gets one of these, which may run on any I/O thread at a time.
   std::vector<NodeThread> volumes;
 };

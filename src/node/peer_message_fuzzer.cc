@@ -55,7 +55,7 @@ class FuzzedNode {
  public:
   FuzzedNode() {
     const NodeThread thread{process_, network_};
-    node_.emplace(NodeThreads{thread, thread, {thread}, {thread}}, key_values_,
+    node_.emplace(NodeThreads{thread, {thread}, {thread}, {thread}}, key_values_,
                   std::array<DataDirectory*, 1>{&directory_}, exporter_,
                   NodeOptions{.host_name = "host", .listen_address = "host:1"});
     node_->start(Node::StartKind::kBoot, make_completion());

@@ -51,6 +51,8 @@ class IoLoop : public EventLoop {
   virtual uint64_t get_iteration_count() const = 0;
   virtual void add_poller(Poller& poller) = 0;
   virtual void remove_poller(Poller& poller) = 0;
+  // False if the loop should do long tasks itself, because no request waits for it.
+  virtual bool has_workers() const { return true; }
   // Runs `task` on one of two worker threads, which start on first use, then `done` on the loop.
   virtual void run_on_worker(Callback<void()> task, Callback<void()> done) = 0;
 };

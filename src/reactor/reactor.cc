@@ -40,6 +40,7 @@ Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescri
     : epoll_(std::move(epoll)),
       wakeup_(std::move(wakeup)),
       scheduling_mode_(options.scheduling_mode),
+      has_workers_(options.has_workers),
       polling_policy_(kPollDuration),
       stall_detector_(*this, options.name, options.stall_threshold),
       workers_("reactor-worker", /*max_thread_count=*/2,

@@ -34,6 +34,7 @@ struct ReactorOptions {
   std::string name;
   // An iteration whose handlers take longer is a stall.
   Duration stall_threshold = 2ms;
+  bool has_workers = true;  // See IoLoop::has_workers().
 };
 
 // One iteration handles pollers, ready descriptors, expired timers, deferred callbacks until none
@@ -71,6 +72,7 @@ class Reactor final : public IoLoop {
   uint64_t get_iteration_count() const override { return iteration_count_; }
   void add_poller(Poller& poller) override;
   void remove_poller(Poller& poller) override;
+  bool has_workers() const override { return has_workers_; }
   void run_on_worker(Callback<void()> task, Callback<void()> done) override;
 
  private:
@@ -113,6 +115,7 @@ class Reactor final : public IoLoop {
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   const SchedulingMode scheduling_mode_;
+  const bool has_workers_;
   PollingPolicy polling_policy_;
   StallDetector stall_detector_;
   uint64_t iteration_count_ = 0;
