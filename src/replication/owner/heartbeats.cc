@@ -96,7 +96,7 @@ proto::HeartbeatRequest Heartbeats::make_request(const MemberLink& link) const {
       *request.mutable_fill() = make_fill_order(link);
       request.mutable_fill()->clear_through_sequence();
     }
-  } else if (link.is_streaming()) {
+  } else if (link.is_streaming() && !(link.is_shed && link.is_full())) {
     *request.mutable_fill() = make_fill_order(link);
   }
   return request;
@@ -109,7 +109,9 @@ proto::FillOrder Heartbeats::make_fill_order(const MemberLink& target) const {
   order.set_through_sequence(through.value());
   const bool serves_guest =
       target.is_local || target.member.host() == record_.successor().attachment().host();
-  if (!links_.has_quorum([](const MemberLink& link) { return link.session.is_complete; })) {
+  if (!links_.has_quorum([](const MemberLink& link) {
+        return link.session.is_complete || (link.is_shed && link.is_full());
+      })) {
     order.set_purpose(proto::FILL_PURPOSE_REPAIR);
   } else if (serves_guest) {
     order.set_purpose(proto::FILL_PURPOSE_LOCALITY);
@@ -155,6 +157,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
   session.is_complete =
       request.has_fill() && request.role() != proto::ROLE_SPARE && !report.is_damaged &&
       report.get_complete_through() >= Sequence(request.fill().through_sequence());
+  session.is_complete &= !link.is_shed;
   link.is_reported_lost = link.is_abandoned = false;  // The store may have been readmitted.
   link.is_nearly_full = report.is_nearly_full;
   link.append_window_bytes = report.append_window_bytes;

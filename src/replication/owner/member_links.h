@@ -34,6 +34,9 @@ struct MemberLink {
     uint32_t unanswered_count = 0;
     uint64_t unanswered_bytes = 0;
     bool is_timing_append = false;  // The one sent at `timed_append_time` is unanswered.
+    Instant last_timed_send_time;   // These two describe the last timed append that was answered.
+    Duration last_timed_latency{};
+    Duration min_timed_latency = Duration::max();
 
     std::optional<ReplicaReport> report;
     uint64_t report_round = 0;  // The round in which `report` was requested.
@@ -50,7 +53,9 @@ struct MemberLink {
   bool is_streaming() const { return state == State::kStreaming; }
   bool is_spare() const { return member.role() == proto::ROLE_SPARE; }
   bool is_full() const { return member.role() == proto::ROLE_FULL; }
-  bool is_streaming_copy() const { return is_streaming() && !is_spare(); }
+  // Receives records only while others are late or missing.
+  bool is_standby() const { return is_spare() || is_shed; }
+  bool is_streaming_copy() const { return is_streaming() && !is_standby(); }
   bool is_counted() const { return !is_suspended && !member.is_excluded(); }
   bool has_counted_report(uint64_t min_round) const {
     return is_counted() && is_announced && session.report && session.report_round >= min_round;
@@ -70,6 +75,7 @@ struct MemberLink {
   bool is_suspended = false;  // A swap that removes or excludes the member may be applied.
   // A quorum of witnesses has stored its addition, or the end of its exclusion.
   bool is_announced = false;
+  bool is_shed = false;  // See LogShedder.
   bool is_nearly_full = false;
   // See StoreUsage. The initial value applies between a handover and the first report.
   uint64_t append_window_bytes = 256 * kKiB;

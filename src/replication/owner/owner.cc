@@ -153,6 +153,7 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
   const Sequence release_sequence(release.release_sequence());
   const uint64_t source_epoch = record_.epoch();
   const proto::Successor& successor = get_successor(release);
+  shedder_.set_source_host(record_.attachment().host());
   *record_.mutable_successor() = successor;
   record_handover(record_, release_sequence);
   if (release.has_direct_successor()) heartbeats_.set_direct_successor(successor);
@@ -226,6 +227,7 @@ void Owner::set_phase(Phase phase) {
     reads_.emplace(host_.loop, links_, stream_, lease_, heat_, share_,
                    [this] { heartbeats_.start_round(); });
   } else {
+    shedder_.disable_shedding();  // Every copy receives the release.
     reads_.reset();
     membership_.cancel_probe(make_owner_change_error());
   }
@@ -272,6 +274,9 @@ Sequence Owner::append(const RecordHeader& header, Buffer data) {
 void Owner::handle_commit(Instant issue_time) {
   lease_.extend(issue_time);
   if (is_serving()) host_.record_commit(issue_time);
+  // The stream is in the middle of a reply.
+  if (shedder_.update_links())
+    host_.loop.defer(lifetime_.guard([this] { stream_.handle_link_change(); }));
   record_end_if_finished();
   if (is_serving() || phase_ == Phase::kReleasing) listener_.handle_write_progress();
   cutter_.handle_commit();
@@ -280,6 +285,7 @@ void Owner::handle_commit(Instant issue_time) {
 
 void Owner::handle_report() {
   if (announcer_.announce_members()) stream_.handle_link_change();
+  if (shedder_.update_links()) stream_.handle_link_change();
   lease_.extend(links_.find_quorum_value(Instant::min(),
                                          [](const MemberLink& link) { return link.lease_start; }));
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
@@ -315,6 +321,7 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   link.session_lifetime.reset();
   idle_round_count_ = std::min(idle_round_count_, kIdleRoundCount - 1);
   stream_.forget_members(link.bit);
+  shedder_.update_links();
   stream_.handle_link_change();
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
   start_serving_if_ready();

@@ -117,7 +117,7 @@ MemberMask WriteStream::select_spares() const {
   MemberMask spares = 0;
   for (const bool may_share_domain : {false, true}) {
     for (const auto& link : links_) {
-      if (!link->is_streaming() || !link->is_spare()) continue;
+      if (!link->is_streaming() || !link->is_standby()) continue;
       if (links_.has_quorum(quorum)) return spares;
       if (!may_share_domain && (link->domain_members & quorum) != 0) continue;
       // Without a quorum that has space, no data is appended, but discards must still commit.
@@ -131,13 +131,13 @@ MemberMask WriteStream::select_spares() const {
 }
 
 bool WriteStream::is_receiving(const MemberLink& link) const {
-  return link.is_streaming() && (!link.is_spare() || (select_spares() & link.bit) != 0);
+  return link.is_streaming() && (!link.is_standby() || (select_spares() & link.bit) != 0);
 }
 
 void WriteStream::send_records(MemberLink& link) {
   if (!is_receiving(link)) return;
   MemberLink::Session& session = link.session;
-  if (link.is_spare() || session.next_sequence < first_sequence_) {
+  if (link.is_standby() || session.next_sequence < first_sequence_) {
     session.next_sequence = std::max(session.next_sequence, commit_point_ + 1);
   }
   while (session.next_sequence <= get_last_sequence() &&
@@ -194,7 +194,12 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
   }
   if (batch.is_timed) {
     link.session.is_timing_append = false;
-    link.append_latency.record_request(link.timed_append_time, loop_.get_time());
+    const Instant now = loop_.get_time();
+    link.append_latency.record_request(link.timed_append_time, now);
+    link.session.last_timed_send_time = link.timed_append_time;
+    link.session.last_timed_latency = now - link.timed_append_time;
+    link.session.min_timed_latency =
+        std::min(link.session.min_timed_latency, link.session.last_timed_latency);
   }
   link.is_nearly_full = reply->is_nearly_full != 0;
   if (reply->is_shared != 0) share_.record_sharing();
@@ -234,7 +239,7 @@ void WriteStream::discard_entries() {
   // Over the limit everything committed goes, so that a slow member gets few large gaps.
   if (entries_.size() <= kMaxEntryCount && entry_bytes_ <= kMaxEntryBytes) {
     for (const auto& link : links_) {
-      if (link->is_streaming() && !link->is_spare() &&
+      if (link->is_streaming() && !link->is_standby() &&
           link->session.next_sequence >= first_sequence_) {
         first_needed = std::min(first_needed, link->session.next_sequence);
       }
