@@ -9,6 +9,9 @@ namespace {
 
 // Unused time that later slices may spend, so that timer latency does not lower the rate.
 constexpr Duration kMaxBurst = 250us;
+// Without guests, up to this many slices start together, if all are due within kMaxBatchDuration.
+constexpr int kMaxBatchCount = 8;
+constexpr Duration kMaxBatchDuration = 300us;
 constexpr Duration kPausePollInterval = 10ms;
 // A switchover makes up to three synced writes, and each can wait this long behind copies.
 constexpr Duration kTargetStoreLatency = 8ms;
@@ -102,29 +105,40 @@ void CopyThrottle::schedule_waiters() {
   if (store_request_count_ >= store_request_limit_ || get_waiter_count() == 0) return;
   const Instant now = loop_.get_time();
   const Duration min_delay = choose_queue(now) == nullptr ? kPausePollInterval : Duration::zero();
-  timer_.start(std::max(next_start_time_ - now, min_delay), [this] { start_waiter(); });
+  timer_.start(std::max(next_start_time_ - now, min_delay), [this] { start_waiters(); });
 }
 
-// Starts at most one slice, so that guests' requests run between any two.
-void CopyThrottle::start_waiter() {
+// Beside guests, one slice starts at a time, so that their requests run between any two. Otherwise
+// several share the wake-ups of the threads that they pass.
+void CopyThrottle::start_waiters() {
   const Instant now = loop_.get_time();
+  const int max_count = controller_.has_guests(now) ? 1 : kMaxBatchCount;
+  for (int count = 0; count < max_count; ++count) {
+    if (!start_waiter(now, count == 0 ? now : now + kMaxBatchDuration)) break;
+  }
+  schedule_waiters();
+}
+
+bool CopyThrottle::start_waiter(Instant now, Instant max_start_time) {
   const bool is_repair = has_waiting_repair();
   const uint64_t bytes_per_second = get_bytes_per_second();
   next_start_time_ = std::max({next_start_time_, now - kMaxBurst, controller_.get_resume_time(),
                                std::min(controller_.get_backoff_end_time(), backoff_start_time_)});
   Queue* const queue = choose_queue(now);
-  if (next_start_time_ <= now && queue != nullptr && store_request_count_ < store_request_limit_) {
-    queue->wait_start_time = now;
-    Waiter waiter = std::move(queue->waiters.front());
-    queue->waiters.pop_front();
-    backoff_start_time_ =
-        next_start_time_ +
-        get_copy_time(waiter.size_bytes, controller_.get_backoff_bytes_per_second(is_repair));
-    next_start_time_ += get_copy_time(waiter.size_bytes, bytes_per_second);
-    controller_.record_copy(waiter.size_bytes, is_repair);
-    waiter.start();
+  if (next_start_time_ > max_start_time || queue == nullptr ||
+      store_request_count_ >= store_request_limit_) {
+    return false;
   }
-  schedule_waiters();
+  queue->wait_start_time = now;
+  Waiter waiter = std::move(queue->waiters.front());
+  queue->waiters.pop_front();
+  backoff_start_time_ =
+      next_start_time_ +
+      get_copy_time(waiter.size_bytes, controller_.get_backoff_bytes_per_second(is_repair));
+  next_start_time_ += get_copy_time(waiter.size_bytes, bytes_per_second);
+  controller_.record_copy(waiter.size_bytes, is_repair);
+  waiter.start();
+  return true;
 }
 
 }  // namespace remora

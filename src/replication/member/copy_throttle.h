@@ -79,7 +79,9 @@ class CopyThrottle {
   Queue* choose_queue(Instant now);
   void finish_store_request(Instant start_time);
   void schedule_waiters();
-  void start_waiter();
+  void start_waiters();
+  // Returns false if no slice may start by `max_start_time`.
+  bool start_waiter(Instant now, Instant max_start_time);
 
   EventLoop& loop_;
   CopyRateController& controller_;
