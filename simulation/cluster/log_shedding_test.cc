@@ -11,6 +11,7 @@ class LogSheddingTest : public ScenarioFixture {
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(start_cluster(7, [](Parameters& parameters) {
       remove_random_delays(parameters);
+      parameters.host_replacement_delay = 40s;
       parameters.node.copy_rates = {256 * kMiB, 256 * kMiB};
     }));
     source = &get_owner();
@@ -78,6 +79,13 @@ class LogSheddingTest : public ScenarioFixture {
     ASSERT_FALSE(receives_writes(*source));
   }
 
+  void lose_far_hosts() {
+    for (Host* host : far_hosts) {
+      host->get_device().mark_damaged();
+      host->lose_host();
+    }
+  }
+
   void check_recovery() {
     ASSERT_NO_FATAL_FAILURE(set_copies_paused(false));
     EXPECT_TRUE(simulation->check_recovery());
@@ -102,14 +110,14 @@ TEST_P(LogSheddingTest, SurvivesTheLossOfBothFarCopies) {
   ASSERT_NO_FATAL_FAILURE(run_congested_writes(1s));
   ASSERT_FALSE(receives_writes(*destination));
   ASSERT_NO_FATAL_FAILURE(shed_source());
-  for (Host* host : far_hosts) host->lose_host();
+  lose_far_hosts();
   EXPECT_TRUE(wait_for_write(5s));
   check_recovery();
 }
 
 TEST_P(LogSheddingTest, SurvivesTheLossOfBothFarCopiesAndAPowerLoss) {
   ASSERT_NO_FATAL_FAILURE(shed_source());
-  for (Host* host : far_hosts) host->lose_host();
+  lose_far_hosts();
   for (Host* host : {source, destination}) host->get_process().crash(CrashKind::kPowerLoss);
   for (Host* host : {source, destination}) host->start_daemon();
   check_recovery();

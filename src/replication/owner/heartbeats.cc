@@ -109,8 +109,11 @@ proto::FillOrder Heartbeats::make_fill_order(const MemberLink& target) const {
   order.set_through_sequence(through.value());
   const bool serves_guest =
       target.is_local || target.member.host() == record_.successor().attachment().host();
-  if (!links_.has_quorum([](const MemberLink& link) {
-        return link.session.is_complete || (link.is_shed && link.is_full());
+  // At the start of an epoch, no other full member has shown yet that it is complete.
+  if (!links_.has_quorum([&](const MemberLink& link) {
+        const bool is_unknown = &link != &target && link.state != MemberLink::State::kFailed &&
+                                !link.session.has_answered_fill_order;
+        return link.session.is_complete || (link.is_full() && (link.is_shed || is_unknown));
       })) {
     order.set_purpose(proto::FILL_PURPOSE_REPAIR);
   } else if (serves_guest) {
@@ -158,6 +161,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
       request.has_fill() && request.role() != proto::ROLE_SPARE && !report.is_damaged &&
       report.get_complete_through() >= Sequence(request.fill().through_sequence());
   session.is_complete &= !link.is_shed;
+  session.has_answered_fill_order |= request.has_fill();
   link.is_reported_lost = link.is_abandoned = false;  // The store may have been readmitted.
   link.is_nearly_full = report.is_nearly_full;
   link.append_window_bytes = report.append_window_bytes;

@@ -38,6 +38,7 @@ struct MemberLink {
     Duration last_timed_latency{};
     Duration min_timed_latency = Duration::max();
 
+    bool has_answered_fill_order = false;
     std::optional<ReplicaReport> report;
     uint64_t report_round = 0;  // The round in which `report` was requested.
     // `report` shows every sequence that the stream had passed when it was requested.
