@@ -1,5 +1,7 @@
-"""`remora copies`."""
+"""`remora copies`, and the marking of copies' packets."""
 
+import re
+import subprocess
 import time
 
 import pytest
@@ -58,3 +60,23 @@ def test_limits_change_separately_and_cannot_stop_repairs(cluster):
         cluster.run("copies limit --host-rate 100")
     with pytest.raises(CommandError, match="expected --host-rate or --domain-rate"):
         cluster.run("copies limit")
+
+
+def test_only_connections_of_copies_have_the_configured_dscp(cluster):
+    hosts = [name for name in cluster.get_processes() if name.startswith("host")]
+    for host in hosts:
+        with (cluster.directory / "config" / f"{host}.toml").open("a") as file:
+            file.write("copy_dscp = 8\n")
+        cluster.restart(host)
+    cluster.run("copies limit --host-rate 1MiB")
+    volume = create_filled_guest(cluster, 64 * MIB).volume
+    cluster.run(f"host drain {volume.get_remote_hosts()[0]}")
+    target = cluster.get_processes()[volume.wait_for_partial_copy()["host"]]
+
+    lines = subprocess.check_output(["ss", "-Htnp", "--tos", "state", "established"], text=True)
+    pattern = re.compile(r"^\d+ +\d+ +(\S+) +(\S+) .*pid=(\d+),.* tos:(\w+)", re.MULTILINE)
+    sockets = pattern.findall(lines)
+    marked = {(local, peer) for local, peer, _, tos in sockets if int(tos, 16) == 8 << 2}
+    target_sockets = {(local, peer) for local, peer, pid, _ in sockets if int(pid) == target["pid"]}
+    assert any((peer, local) in marked for local, peer in target_sockets & marked)
+    assert target_sockets - marked

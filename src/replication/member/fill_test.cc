@@ -28,7 +28,8 @@ TEST_P(FillTest, DenseChunkTravelsInFullSlices) {
     write_to_sources(get_first_block(ChunkIndex(100)) + offset, kMaxTransferBlocks);
   }
   run_fill();
-  EXPECT_LT(requests.size(), (kBlocksPerChunk / kMaxTransferBlocks) + 64);
+  // Up to three rounds of 32 passes find the size of a claim.
+  EXPECT_LT(requests.size(), (kBlocksPerChunk / kMaxTransferBlocks) + 96);
   EXPECT_EQ(fill->get_totals().chunk_count, 1);
 }
 
