@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/owner/link_congestion.h"
+
 namespace remora {
 
 Duration LogShedder::get_max_duration(uint64_t volume_bytes) {
@@ -34,7 +36,7 @@ bool LogShedder::update_links() {
     shed->is_shed = false;
     return true;
   }
-  shed = incoming != nullptr && is_congested() ? choose_link(*incoming) : nullptr;
+  shed = incoming != nullptr && is_owner_link_congested(links_) ? choose_link(*incoming) : nullptr;
   // A full member that is catching up keeps its stream.
   if (shed == nullptr || (shed->is_full() && !shed->session.is_complete) ||
       (deadline_ && loop_.get_time() >= *deadline_)) {
@@ -82,21 +84,6 @@ bool LogShedder::can_shed(const MemberLink& shed) const {
       links_.select([](const MemberLink& link) { return link.session.is_complete; });
   return shed.is_streaming() && links_.has_quorum(others) &&
          links_.count_hosts(others & complete) >= (shed.is_full() ? kCopyCount - 1 : kCopyCount);
-}
-
-bool LogShedder::is_congested() const {
-  std::optional<Duration> local_latency;
-  Duration min_remote_delay = Duration::max();
-  for (const auto& link : links_) {
-    if (!link->is_streaming_copy()) continue;
-    const Duration latency = link->session.last_timed_latency;
-    if (link->is_local) {
-      local_latency = latency;
-    } else {
-      min_remote_delay = std::min(min_remote_delay, latency - link->session.min_timed_latency);
-    }
-  }
-  return local_latency && min_remote_delay > *local_latency + kCongestionDelay;
 }
 
 }  // namespace remora

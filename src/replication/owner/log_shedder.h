@@ -10,9 +10,6 @@ namespace remora {
 // See journal/log-shedding.md.
 class LogShedder {
  public:
-  // The link is congested if every remote copy's latency exceeds its minimum by this much more than
-  // the local copy's latency.
-  static constexpr Duration kCongestionDelay = 8ms;
   static constexpr Duration kMinCongestionDuration = 50ms;
   // After the promotion of the incoming member, the shed one is removed within this time, or else
   // catches up.
@@ -36,7 +33,6 @@ class LogShedder {
   // Returns null unless the other copies can commit without the result.
   MemberLink* choose_link(const MemberLink& incoming) const;
   bool can_shed(const MemberLink& shed) const;
-  bool is_congested() const;
 
   EventLoop& loop_;
   const proto::VolumeRecord& record_;

@@ -37,6 +37,7 @@ struct MemberLink {
     Instant last_timed_send_time;   // These two describe the last timed append that was answered.
     Duration last_timed_latency{};
     Duration min_timed_latency = Duration::max();
+    Sequence checked_sequence;  // `acknowledged_sequence` at the last check for late members.
 
     bool has_answered_fill_order = false;
     std::optional<ReplicaReport> report;

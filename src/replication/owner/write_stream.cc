@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/check.h"
+#include "replication/owner/link_congestion.h"
 
 namespace remora {
 namespace {
@@ -278,13 +279,27 @@ void WriteStream::check_for_late_members() {
   const MemberMask busy =
       links_.select([](const MemberLink& link) { return link.session.unanswered_count != 0; });
   const MemberMask previous_spares = select_spares();
-  late_members_ = is_late ? (copies | busy) & ~answered : 0;
+  const MemberMask congested = find_congested_members() & ~answered;
+  late_members_ = is_late ? (copies | busy) & ~answered & ~congested : 0;
   for (const auto& link : links_) send_records(*link);
   const bool has_new_spare = (select_spares() & ~previous_spares) != 0;
   if (hedge_check_sequence_ < get_last_sequence() ||
-      (has_new_spare && commit_point_ < get_last_sequence())) {
+      ((has_new_spare || congested != 0) && commit_point_ < get_last_sequence())) {
     schedule_hedge_check();
   }
+}
+
+// Returns the members that advance behind a congested link. A spare would take their share of it,
+// so that they could never catch up.
+MemberMask WriteStream::find_congested_members() {
+  MemberMask advancing = 0;
+  for (const auto& link : links_) {
+    MemberLink::Session& session = link->session;
+    if (std::exchange(session.checked_sequence, session.acknowledged_sequence) <
+        session.acknowledged_sequence)
+      advancing |= link->bit;
+  }
+  return is_owner_link_congested(links_) ? advancing : 0;
 }
 
 std::optional<Buffer> find_block(const RecordHeader& header, const Buffer& data, BlockIndex block) {

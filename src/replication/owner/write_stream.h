@@ -95,6 +95,7 @@ class WriteStream {
   void schedule_hedge_check();
   void start_hedge_timer();
   void check_for_late_members();
+  MemberMask find_congested_members();
 
   EventLoop& loop_;
   MemberLinks& links_;

@@ -29,8 +29,10 @@ class ScriptedMember {
       while (const auto record = consume_struct<RecordHeader>(request.body)) {
         sequences_.push_back(record->sequence.value());
       }
-      held_responders_.push_back(std::move(responder));
-      set_stalled(is_stalled_);
+      if (delay_ == 0s) return hold_reply(std::move(responder));
+      process_.start_timer(
+          process_.get_time() + delay_,
+          [this, responder = std::move(responder)]() mutable { hold_reply(std::move(responder)); });
     });
   }
 
@@ -41,10 +43,17 @@ class ScriptedMember {
       responder.reply({view_struct(AppendReply{})});
     }
   }
+  void set_delay(Duration delay) { delay_ = delay; }
   const std::vector<uint64_t>& get_sequences() const { return sequences_; }
   int get_frame_count() const { return frame_count_; }
 
  private:
+  void hold_reply(rpc::Responder responder) {
+    held_responders_.push_back(std::move(responder));
+    set_stalled(is_stalled_);
+  }
+
+  Duration delay_{};
   sim::Process process_;
   sim::SimulatedNetwork network_;
   rpc::Server server_;
@@ -194,6 +203,21 @@ TEST_F(WriteStreamTest, DoesNotUseTheSpareWhileEveryMemberIsSlow) {
     EXPECT_EQ(append_records(0), round);
   }
   EXPECT_THAT(members[3].get_sequences(), IsEmpty());
+}
+
+TEST_F(WriteStreamTest, UsesTheSpareBehindACongestedLinkOnlyIfAMemberStops) {
+  start_stream();
+  const auto append_steadily = [this] {
+    for (int index = 0; index < 300; ++index) append_records(1, 1ms);
+  };
+  append_steadily();
+  for (int index = 0; index < 4; ++index) members[index].set_delay(index == 1 ? 60ms : 20ms);
+  append_steadily();
+  const size_t record_count = members[3].get_sequences().size();
+  append_steadily();
+  EXPECT_EQ(members[3].get_sequences().size(), record_count);
+  members[1].set_stalled(true);
+  EXPECT_EQ(append_records(0, 100ms), 900);
 }
 
 TEST_F(WriteStreamTest, UsesTheSpareOnlyOnceItCanCompleteAQuorum) {
