@@ -1,24 +1,46 @@
-# Shed the fourth log while the owner's link is congested
-
-**This has not been measured, and has no fault scenario yet.**
+# Send three logs, not four, while the owner's link is congested
 
 ## Problem
 
 With an incoming member, the owner sends each write to three other hosts instead of two. A link at 80% then needs 120%, at any copy rate.
+A spare that stands in for a late member has the same effect.
 
 ## Options
 
 | Option | Outcome |
 |---|---|
-| Always three logs | Rejected: it [gained nothing](copy-rate.md#a-latency-budget) without congestion. |
+| Always three logs | Rejected: it [gained nothing](copy-rate.md#a-latency-budget) without congestion, and leaves two complete copies. |
 | Only a gap at the incoming member | Rejected: closing the gap needs four logs again. |
 | A gap before the switchover, and three logs after it, both only under congestion | Chosen. |
 
-The link counts as congested once every remote copy has answered 8 ms later than the local one for 50 ms. The stream treats the shed member
-like a spare. It is never complete, so no rule of commits or removals changes.
+The stream treats the shed member like a spare. It is never complete, so no rule of commits or removals changes: its state is that of a slow
+member with a gap. `LogSheddingTest` destroys both far copies while the source lacks the newest writes and the destination the oldest.
+
+The first version compared remote latency with local latency, so a round trip of 10 ms counted as congestion. It now compares each copy with its own
+minimum. It also had no end but the fill's, which `copies pause` can prevent.
+
+## Measured
+
+`bench.real --rows none --scale 0.15 --write-rate 6000` on 8 cores of a shared machine, with `LINK_QUEUE` set to 540 Mbit/s, which the guests load to 82%.
+Single runs; the floor's p99 was 0.2 ms.
+
+| Variant | Write p99 before; across the drain, ms | Copy, MiB/s |
+|---|---|---|
+| Four logs | 1,225; 10,805 | 7.6 |
+| Shedding | 960; 7,281 | 7.0 |
+| **Shedding, and no spare for a member that advances behind a congested link** | 55; 157 | 13 |
+
+I expected the fourth log to be the problem. But the link was overloaded before the drain began: once one member was late, the spare took a third of the link,
+so that member never caught up. Only 4,500 of 6,000 writes/s completed. A member now stays late under congestion only if it acknowledges nothing.
+
+The target of 1.5 times is missed, at 2.9. Both rules act only at a queue of 8 ms, and a slice alone occupies this slow link for 2 ms.
+
+## A bug that the scenario found
+
+After a handover, no member has reported yet, so the new owner ordered its own fill as a repair for one heartbeat. That fill ignored `copies pause`, and
+had a repair's latency tolerance just after the switchover. A full member now counts as complete, for the purpose only, until it has answered or failed.
 
 ## Limits
 
-- While a full member is shed, only two copies are complete, and spares are not trimmed. Nothing but the fill's end bounds that time.
-- Shedding does not end before a release, or for a confirmation of the members.
-- It does not relieve one disk that all hosts share.
+- While a full member is shed, only two copies are complete, and spares are not trimmed.
+- It does not relieve a device: every member writes one log, whichever is shed.
