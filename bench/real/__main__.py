@@ -68,6 +68,8 @@ def add_rig_options(parser: argparse.ArgumentParser) -> None:
     add("--frontend", choices=("nbd", "vhost-user-blk"), default="nbd")
     add("--flash-model", choices=("on", "off"), default="on",
         help="`off` completes device requests at once")
+    add("--zone-round-trip", type=float, default=0, metavar="MS",
+        help="delay between the database's hosts and the others (default: 0)")
     add("--scale", type=float, default=1, metavar="F", help="multiplies all sizes (default: 1)")
     add_integer_options(parser, ("--write-rate", 20_000, "of the database; the other rates follow"))
 

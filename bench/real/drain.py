@@ -20,6 +20,7 @@ from bench.real.generator import Generator
 from bench.real.rig import CLUSTER_DIRECTORY, HOSTS, Devices, create_network
 from bench.real.shape import DATABASE_HOSTS, Shape
 from bench.real.threads import format_thread_table, make_thread_figures
+from bench.real.zones import separate_zones
 from bench.report import Figure
 from bench.systems import is_fully_replicated
 from tests.support.waiting import wait_until
@@ -55,6 +56,8 @@ class RigDrain:
         create_network()
         devices = Devices(self.options.rig_path, self.layout, sizes_bytes, self.options.flash_model)
         floor, hardware_figures = self._measure_floor()
+        if self.options.zone_round_trip:
+            self.link_processes = separate_zones(self.options.zone_round_trip, self.layout)
         try:
             figures, checks = self._run_cluster(devices, floor)
         finally:
