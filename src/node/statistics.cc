@@ -1,5 +1,7 @@
 #include "node/statistics.h"
 
+#include <map>
+
 #include "replication/member/store_load.h"
 
 namespace remora {
@@ -25,13 +27,24 @@ proto::MemberStatistics describe_member(const MemberLink& link, Instant now) {
   return member;
 }
 
-void mark_slow_members(proto::AttachmentStatistics& statistics) {
-  for (proto::MemberStatistics& member : *statistics.mutable_members()) {
-    member.set_is_slow(std::ranges::any_of(statistics.members(), [&](const auto& other) {
-      const uint64_t other_ns = other.write_latency().recent_mean_ns();
-      return other.write_latency().has_recent_mean_ns() &&
-             member.write_latency().recent_mean_ns() >
-                 std::max(kSlowLatencyFactor * other_ns, other_ns + kSlowLatencyMarginNs);
+bool is_slower(const proto::LatencySummary& latency, const proto::LatencySummary& other) {
+  const uint64_t other_ns = other.recent_mean_ns();
+  return other.has_recent_mean_ns() &&
+         latency.recent_mean_ns() >
+             std::max(kSlowLatencyFactor * other_ns, other_ns + kSlowLatencyMarginNs);
+}
+
+// Members of different zones are not compared, because their round trips differ.
+void describe_members(const MemberLinks& links, Instant now,
+                      proto::AttachmentStatistics& statistics) {
+  std::multimap<std::string_view, proto::MemberStatistics*> members_by_zone;
+  for (const auto& link : links) {
+    members_by_zone.emplace(link->zone, &(*statistics.add_members() = describe_member(*link, now)));
+  }
+  for (const auto& [zone, member] : members_by_zone) {
+    const auto [first, last] = members_by_zone.equal_range(zone);
+    member->set_is_slow(std::any_of(first, last, [&](const auto& other) {
+      return is_slower(member->write_latency(), other.second->write_latency());
     }));
   }
 }
@@ -56,9 +69,7 @@ proto::AttachmentStatistics describe_owner(const Owner& owner, const proto::Atta
     statistics.set_copy_count(statistics.copy_count() + 1);
     if (member->host() == identity.host()) statistics.set_is_local(true);
   }
-  for (const auto& link : owner.get_links())
-    *statistics.add_members() = describe_member(*link, now);
-  mark_slow_members(statistics);
+  describe_members(owner.get_links(), now, statistics);
   return statistics;
 }
 

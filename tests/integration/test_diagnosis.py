@@ -73,6 +73,17 @@ def slow_guest(cluster):
         yield guest
 
 
+@pytest.mark.cluster(nodes=3, zones=3)
+def test_members_of_different_zones_are_not_compared(cluster, slow_guest):
+    def write_and_get_member():
+        slow_guest.write()
+        return slow_guest.volume.get_member("host1")
+
+    member = wait_until(write_and_get_member, lambda member: (
+        member["write_latency_us"] or 0) > 1000 * MIN_SLOW_LATENCY_MS)
+    assert not member["is_slow"]
+
+
 @pytest.mark.cluster(nodes=3)
 def test_names_two_slow_members_and_their_stores(cluster, slow_guest):
     def wait_for_slow_hosts(is_slow):

@@ -75,6 +75,8 @@ class MaintenancePlannerTest : public ::testing::Test {
     attachment.set_host(move.destination());
     copy_bytes += move.copy_bytes();
     ++move_count;
+    if (hosts.get_host(move.source()).zone != hosts.get_host(move.destination()).zone)
+      ++zone_change_count;
   }
 
   sim::Random random{1};
@@ -85,6 +87,7 @@ class MaintenancePlannerTest : public ::testing::Test {
   int batch_count = 0;
   int max_guest_count = 0;
   uint64_t move_count = 0;
+  uint64_t zone_change_count = 0;
   uint64_t copy_bytes = 0;
 };
 
@@ -98,6 +101,17 @@ TEST_F(MaintenancePlannerTest, PatchesAFleetByDomainAndCopiesNothing) {
   RecordProperty("max_guest_count", max_guest_count);
   RecordProperty("move_count", std::to_string(move_count));
   RecordProperty("copied_volume_count", std::to_string(copy_bytes / kVolumeBytes));
+}
+
+TEST_F(MaintenancePlannerTest, KeepsGuestsInTheirZoneAlthoughTheirCopiesAreElsewhere) {
+  add_fleet(60, 15, 8);
+  for (size_t index = 0; index < views.size(); ++index) {
+    hosts.update_host(views[index]->name,
+                      [&](HostView& host) { host.zone = std::to_string(index % 2); });
+  }
+  run_plan({});
+  EXPECT_GE(move_count, records.size());
+  EXPECT_EQ(zone_change_count, 0);
 }
 
 TEST_F(MaintenancePlannerTest, SpreadsTheCopiesOfABatchAndReturnsNoGuestAfterDrains) {

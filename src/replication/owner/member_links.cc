@@ -32,6 +32,7 @@ MemberMask MemberLinks::update(const proto::VolumeRecord& record) {
     host_masks_.push_back(select(
         [&](const MemberLink& other) { return other.member.host() == link->member.host(); }));
     const std::string domain = host_.directory.get_host(link->member.host()).domain();
+    link->zone = host_.directory.get_host(link->member.host()).zone();
     link->domain_members = select([&](const MemberLink& other) {
       return !domain.empty() && host_.directory.get_host(other.member.host()).domain() == domain;
     });

@@ -72,6 +72,7 @@ struct MemberLink {
   std::shared_ptr<rpc::Channel> channel;
   MemberMask bit = 0;
   MemberMask domain_members = 0;  // Those in its failure domain.
+  std::string zone;
   bool is_local = false;
   uint64_t first_round = 0;   // Of the first heartbeat that it was sent.
   bool is_suspended = false;  // A swap that removes or excludes the member may be applied.
