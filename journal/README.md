@@ -13,6 +13,9 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [fill-by-version](fill-by-version.md): Copying chunks by version while writes continue.
 - [fill-at-scale](fill-at-scale.md): A fill whose cost does not grow with the volume.
 - [copy-rate](copy-rate.md): Feedback control of the copy rate, and fair shares of a store.
+- [copy-control](copy-control.md): Controlling copies in windows of 5 ms.
+- [local-reads](local-reads.md): Keeping reads local beside a long tail.
+- [snapshot-protocol](snapshot-protocol.md): Taking a snapshot of one instant.
 - [volume-resize](volume-resize.md): Growing a volume that is in use.
 - [witnesses](witnesses.md): Membership changes that need no trust in etcd.
 - [lease-margin](lease-margin.md): The read lease's margin for slewed clocks.
@@ -27,6 +30,8 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [log-structured-store](log-structured-store.md): Why the store is a log.
 - [attestation](attestation.md): Distinguishing bit rot from a torn write at the log's end.
 - [block-map](block-map.md): A block map that does not fit in memory.
+- [page-log](page-log.md): One device read for a cold lookup.
+- [recycling](recycling.md): Writing over garbage instead of cleaning.
 - [bounded-map-work](bounded-map-work.md): Bounding the map's work for discards and deletions.
 - [map-at-scale](map-at-scale.md): The map's write amplification at a host's full size.
 - [file-growth](file-growth.md): The cost of growing the data file.
@@ -73,6 +78,9 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [reactor](reactor.md): The event loop.
 - [write-roofline](write-roofline.md): What a write costs, and the variants tried on a full host.
 - [io-threads](io-threads.md): A host's threads and their bottlenecks.
+- [shared-cores](shared-cores.md): How I/O threads get a core beside busy guests.
+- [movable-volumes](movable-volumes.md): Moving a busy volume to another thread.
+- [copies-and-tls-records](copies-and-tls-records.md): Buffers by reference, and a TLS record layer.
 - [sharing-a-host](sharing-a-host.md): Stall detection, and isolation between volumes.
 - [one-rpc-layer](one-rpc-layer.md): One RPC layer for peers, control and the CLI.
 - [tls-cipher](tls-cipher.md): A faster AES-GCM behind OpenSSL.
@@ -107,6 +115,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [promise-audit](promise-audit.md): Each release's audit of the four promises.
 - [destructive-steps](destructive-steps.md): Each step that destroys data, and its required evidence.
 - [safety-review](safety-review.md): A review of the direct handover and of changed fault tests.
+- [test-review](test-review.md): Whether changed tests stayed as strict.
 - [hung-test](hung-test.md): A test that blocked CI for 32 minutes.
 - [contract-limits](contract-limits.md): Which limits no design removes.
 

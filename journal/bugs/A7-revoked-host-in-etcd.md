@@ -19,7 +19,7 @@
   refused (`test_earlier_export_does_not_undo_a_revocation_in_etcd`).
 - **Third fix:** `join etcd` also refuses credentials that lack a revocation that the machine has
   (`test_join_etcd_refuses_credentials_that_precede_a_revocation`). A new machine has none to compare with.
-- **Open:** The operator of an existing etcd can overwrite the CRL in use and omit the restart, which no client can
+- **Left open by these:** The operator of an existing etcd can overwrite the CRL in use and omit the restart, which no client can
   detect (`test_revocation_is_incomplete_after_an_overwrite_of_the_crl_without_a_restart`).
 
 A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.
