@@ -7,6 +7,17 @@ DataChecker::DataChecker(Environment& environment, std::string volume_name, uint
   grow(size_bytes);
 }
 
+void DataChecker::inherit_sectors(std::vector<SectorRange> windows,
+                                  const std::map<uint64_t, WriteId>& content) {
+  windows_ = std::move(windows);
+  histories_.clear();
+  for (const SectorRange& window : windows_) {
+    std::vector<SectorHistory>& histories = histories_.emplace_back();
+    for (uint64_t index = window.begin; index < window.end; ++index)
+      histories.emplace_back(content.contains(index) ? content.at(index) : 0);
+  }
+}
+
 void DataChecker::grow(uint64_t size_bytes) {
   const size_t old_window_count = windows_.size();
   const uint64_t old_sector_count = windows_.empty() ? 0 : windows_.back().end;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -17,6 +18,9 @@ class DataChecker {
  public:
   DataChecker(Environment& environment, std::string volume_name, uint64_t size_bytes);
 
+  // Replaces all windows, before the first request. `content` has the nonzero sectors.
+  void inherit_sectors(std::vector<SectorRange> windows,
+                       const std::map<uint64_t, WriteId>& content);
   // Adds windows above the previous size.
   void grow(uint64_t size_bytes);
   // Returns the windows that end at or below `size_bytes`.

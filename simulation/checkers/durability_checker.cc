@@ -87,7 +87,7 @@ std::map<uint64_t, WriteId> DurabilityChecker::replay_stream(Epoch epoch, Sequen
     const ObservedRecord*& chosen = stream[record.header.sequence];
     if (chosen == nullptr || chosen->header.epoch < record.header.epoch) chosen = &record;
   }
-  std::map<uint64_t, WriteId> sectors;
+  std::map<uint64_t, WriteId> sectors = inherited_sectors_;
   for (const auto& [sequence, record] : stream) {
     uint64_t sector = record->header.first_block.value() * kSectorsPerBlock;
     sectors.erase(sectors.lower_bound(sector),

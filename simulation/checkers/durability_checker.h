@@ -64,6 +64,11 @@ class DurabilityChecker {
 
   // Returns the value of each nonzero sector after a sequence that `epoch` knows to be committed.
   std::map<uint64_t, WriteId> replay_stream(Epoch epoch, Sequence through) const;
+  // The nonzero sectors before a clone's first record.
+  void set_inherited_sectors(std::map<uint64_t, WriteId> sectors) {
+    inherited_sectors_ = std::move(sectors);
+  }
+  const std::map<uint64_t, WriteId>& get_inherited_sectors() const { return inherited_sectors_; }
   Sequence get_commit_point() const { return commit_point_; }
   // Returns when `sequence` was first seen to be committed, or the highest time.
   Tick find_commit_time(Sequence sequence) const;
@@ -93,6 +98,7 @@ class DurabilityChecker {
   Sequence commit_point_;
   Sequence observed_commit_point_;         // Ignores the record.
   std::map<Sequence, Tick> commit_times_;  // Of each value of `observed_commit_point_`.
+  std::map<uint64_t, WriteId> inherited_sectors_;
   std::map<ReplicaId, ReplicaState> replicas_;
   std::map<ReplicaId, std::string> abandonable_hosts_;
   std::map<ReplicaId, std::string> abandoned_hosts_;

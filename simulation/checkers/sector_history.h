@@ -19,6 +19,9 @@ using WriteId = uint64_t;
 // read of zeros that several writes can explain adds no constraint.
 class SectorHistory {
  public:
+  explicit SectorHistory(WriteId initial_value = 0)
+      : groups_{Group{.value = initial_value, .is_applied = true, .earliest_end = 0}} {}
+
   void start_write(WriteId id, bool is_zero, Tick now);
   // An unacknowledged write took effect before `now` or never will.
   void end_write(WriteId id, bool is_acknowledged, Tick now);
@@ -37,7 +40,7 @@ class SectorHistory {
     Tick earliest_end = std::numeric_limits<Tick>::max();
   };
 
-  absl::InlinedVector<Group, 2> groups_{Group{.is_applied = true, .earliest_end = 0}};
+  absl::InlinedVector<Group, 2> groups_;
 };
 
 }  // namespace remora::sim

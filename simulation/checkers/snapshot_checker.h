@@ -45,8 +45,10 @@ class SnapshotChecker {
   // `data` is whole blocks that were read from snapshot `id`.
   void check_blocks(uint64_t id, BlockIndex first_block, Bytes data);
 
- private:
+  // Returns the value of each nonzero sector.
   const std::map<uint64_t, WriteId>& get_content(uint64_t id);
+
+ private:
   bool is_protected(const State& state) const {
     return state.is_acknowledged && !state.is_deletion_requested && !record_.members().empty();
   }

@@ -4,6 +4,7 @@
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "metadata/unproven_records.h"
+#include "simulation/checkers/clone_checker.h"
 
 namespace remora::sim {
 namespace {
@@ -151,7 +152,11 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
   if (spdlog::should_log(spdlog::level::info)) {
     spdlog::info("record of {}: {}", next.name(), describe_record(next));
   }
-  if (volume == nullptr) volume = std::make_unique<MonitoredVolume>(environment_, next);
+  if (volume == nullptr) {
+    volume = std::make_unique<MonitoredVolume>(environment_, next);
+    if (next.has_lineage())
+      inherit_content(*volume, get_volume(VolumeId(next.lineage().ancestors(0).volume_id())));
+  }
   if (!metadata::is_data_proven(next)) {
     volume->is_rolled_back = true;
     return;
@@ -170,6 +175,7 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
   if (change.revision != 0) volumes_by_name_[next.name()] = volume.get();
   volume->witnesses.handle_record_change({next, change.revision}, is_rebuilt);
   apply_record(*volume, std::move(next), is_rebuilt);
+  if (!is_rebuilt) check_ancestors(environment_, *this);
 }
 
 proto::VolumeRecord VolumeMonitor::make_deleted_record(const MonitoredVolume& volume) {
@@ -213,6 +219,8 @@ void VolumeMonitor::count_transition(const proto::VolumeRecord& previous,
            "record: takeover that obeyed a release");
   count_if(next.epoch() > previous.epoch() && previous.opened_epoch() < previous.epoch(),
            "record: claim over a running takeover");
+  count_if(next.lineage().has_flattened_sequence() && !previous.lineage().has_flattened_sequence(),
+           "record: flatten ended");
   count_if(next.size_bytes() > previous.size_bytes(), "record: resize");
   count_if(next.size_bytes() < previous.size_bytes(), "record: resize undone");
   count_if(next.members_size() > previous.members_size(), "record: member added");

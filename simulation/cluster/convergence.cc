@@ -7,6 +7,7 @@
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
 #include "replication/record/witnesses.h"
+#include "simulation/checkers/clone_checker.h"
 #include "simulation/cluster/snapshot_client.h"
 
 namespace remora::sim {
@@ -95,6 +96,7 @@ std::string describe_volume_divergence(Cluster& cluster, const MonitoredVolume& 
   if (volume.has_guest() && cluster.find_guest(volume) == nullptr)
     return "attachment has no export";
   if (record.has_successor()) return "successor remains";
+  if (record.lineage().is_flattening()) return "flatten is running";
   if (record.has_attachment() &&
       volume.ownership.get_last_release_epoch() == Epoch(record.epoch())) {
     return "handover is unrecorded";
@@ -129,14 +131,16 @@ IoError check_stored_range(Cluster& cluster, MonitoredVolume& volume, Replica& r
   const GuestRequest request = volume.data.start_request(RequestKind::kRead, sectors);
   spdlog::debug("request={} reads replica={:016x}", request.start, replica.get_info().id);
   auto result = std::make_shared<std::optional<IoError>>();
-  replica.read_blocks(blocks, Sequence(), ReadPriority::kBackground,
-                      [&volume, request, result](IoError error, const BlockData& blocks) {
-                        *result = error;
-                        if (error != IoError::kNone) return volume.data.abandon_request(request);
-                        volume.data.complete_read(
-                            request,
-                            blocks.data.subspan(request.sectors.get_offset_bytes() % kBlockBytes));
-                      });
+  replica.read_blocks(
+      blocks, Sequence(), ReadPriority::kBackground,
+      [&volume, request, result](IoError error, const BlockData& blocks) {
+        *result = error;
+        if (error != IoError::kNone) return volume.data.abandon_request(request);
+        const std::vector<std::byte> data = add_inherited_content(
+            volume, UINT64_MAX, BlockIndex(request.sectors.begin / kSectorsPerBlock), blocks);
+        volume.data.complete_read(
+            request, Bytes(data).subspan(request.sectors.get_offset_bytes() % kBlockBytes));
+      });
   std::ignore = cluster.run_until([&] { return result->has_value(); }, kReadTimeout);
   return result->value_or(IoError::kDeviceFailed);
 }
@@ -172,9 +176,12 @@ bool check_stored_snapshot(Cluster& cluster, MonitoredVolume& volume, const prot
     auto result = std::make_shared<std::optional<IoError>>();
     replica->read_snapshot_blocks(
         Sequence(snapshot.sequence()), blocks, Sequence(), ReadPriority::kBackground,
-        [&volume, id = snapshot.id(), range, result](IoError error, const BlockData& read) {
+        [&volume, snapshot, range, result](IoError error, const BlockData& read) {
           *result = error;
-          if (error == IoError::kNone) volume.snapshots.check_blocks(id, range.begin, read.data);
+          if (error != IoError::kNone) return;
+          volume.snapshots.check_blocks(
+              snapshot.id(), range.begin,
+              add_inherited_content(volume, snapshot.sequence(), range.begin, read));
         });
     std::ignore = cluster.run_until([&] { return result->has_value(); }, kReadTimeout);
     is_intact &= *result == IoError::kNone;

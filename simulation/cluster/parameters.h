@@ -89,6 +89,7 @@ struct Parameters {
   double failover_probability = 0;
   bool loses_metadata = false;  // etcd is emptied or rolled back once, and then recovered.
   bool takes_snapshots = false;
+  bool creates_clones = false;  // Of those snapshots.
 
   Workload workload;
   NetworkOptions network;

@@ -211,6 +211,7 @@ SimulationResult Simulation::get_result() const {
 SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level) {
   Simulation simulation(seed, log_level, [seed](Parameters& parameters) {
     parameters.takes_snapshots = seed % 3 == 0;
+    parameters.creates_clones = seed % 6 == 0;
   });
   std::ignore =
       simulation.start_cluster() && simulation.run_faults() && simulation.check_recovery();

@@ -1,6 +1,9 @@
 #include "simulation/cluster/snapshot_client.h"
 
 #include "metadata/snapshots.h"
+#include "proto/admin.pb.h"
+#include "proto/volumes.pb.h"
+#include "replication/snapshot/layered_reader.h"
 
 namespace remora::sim {
 namespace {
@@ -8,6 +11,7 @@ namespace {
 constexpr Duration kCommandTimeout = 40s;
 constexpr int kMaxSnapshotCount = 5;  // Of one volume, so that their history fits the disks.
 constexpr size_t kMaxReadCount = 4;
+constexpr size_t kMaxVolumeCount = 5;
 
 }  // namespace
 
@@ -56,6 +60,10 @@ void SnapshotClient::send_random_command() {
   MonitoredVolume& volume = *random.draw_element(volumes);
   const size_t snapshot_count = volume.record.snapshots_size();
   if (random.draw_boolean(0.7)) cluster_.schedule_bursts(20ms);
+  if (cluster_.parameters.creates_clones && (snapshot_count > 0 || volume.record.has_lineage()) &&
+      random.draw_boolean(0.4)) {
+    return send_clone_command(volume);
+  }
   if (snapshot_count > 0 && random.draw_boolean(0.6)) {
     const proto::Snapshot& snapshot =
         volume.record.snapshots(static_cast<int>(random.draw_index(snapshot_count)));
@@ -68,6 +76,19 @@ void SnapshotClient::send_random_command() {
            (other != &volume && random.draw_boolean());
   });
   if (!volumes.empty() && pending_count_ < kMaxSnapshotCount) create_snapshots(volumes);
+}
+
+void SnapshotClient::send_clone_command(MonitoredVolume& volume) {
+  Random& random = environment_.get_random();
+  const auto& snapshots = volume.record.snapshots();
+  if (snapshots.empty() || (volume.record.has_lineage() && random.draw_boolean(0.3)))
+    return flatten_volume(volume);
+  const proto::Snapshot snapshot = snapshots[static_cast<int>(random.draw_index(snapshots.size()))];
+  if (cluster_.monitor.list_live_volumes().size() + pending_count_ >= kMaxVolumeCount) return;
+  create_clone(volume, snapshot);
+  if (!random.draw_boolean(0.2)) return;
+  process_.post(random.draw_log_uniform(10us, 20ms),
+                [this, &volume, snapshot] { delete_snapshot(volume, snapshot); });
 }
 
 template <class Request, class Response, class Function>
@@ -127,14 +148,44 @@ void SnapshotClient::delete_snapshot(MonitoredVolume& volume, const proto::Snaps
   });
 }
 
+std::string SnapshotClient::create_clone(const MonitoredVolume& parent,
+                                         const proto::Snapshot& snapshot) {
+  proto::CreateVolumeRequest request;
+  request.set_name(fmt::format("clone{}", clone_count_++));
+  request.mutable_parent()->set_volume(parent.record.name());
+  request.mutable_parent()->set_name(snapshot.name());
+  request.set_size_bytes(parent.record.size_bytes());
+  call_leader(rpc::kCloneVolume, request, [this](const proto::VolumeStatus& clone) {
+    if (!is_active_) return;
+    operator_.send_command(Command::kAttach, cluster_.monitor.get_volume(clone.name()),
+                           environment_.get_random().draw_element(cluster_.hosts)->get_name());
+  });
+  return request.name();
+}
+
+void SnapshotClient::flatten_volume(const MonitoredVolume& volume) {
+  proto::VolumeUpdate update;
+  update.set_name(volume.record.name());
+  update.set_starts_flatten(true);
+  call_leader(rpc::kFlattenVolume, update,
+              [this](const proto::VolumeSummary&) { cluster_.schedule_bursts(5ms); });
+}
+
+std::unique_ptr<SnapshotReader> SnapshotClient::open_reader(const proto::Ancestor& layer) {
+  const proto::VolumeRecord& record =
+      cluster_.monitor.get_volume(VolumeId(layer.volume_id())).record;
+  auto reader = std::make_unique<MemberSnapshotReader>(
+      process_, channels_, environment_.get_random().draw_element(cluster_.hosts)->get_name(),
+      make_snapshot(layer), [&record](ResultCallback<proto::VolumeRecord> done) { done(record); });
+  reader->set_record(record);
+  return reader;
+}
+
 void SnapshotClient::read_snapshot(MonitoredVolume& volume, const proto::Snapshot& snapshot) {
-  auto load_record = [&volume](ResultCallback<proto::VolumeRecord> done) { done(volume.record); };
-  reads_.push_front(
-      {volume, snapshot.id(), list_window_ranges(volume, snapshot.size_bytes()),
-       std::make_unique<MemberSnapshotReader>(
-           process_, channels_, environment_.get_random().draw_element(cluster_.hosts)->get_name(),
-           snapshot, load_record)});
-  reads_.front().reader->set_record(volume.record);
+  reads_.push_front({volume, snapshot.id(), list_window_ranges(volume, snapshot.size_bytes()),
+                     add_ancestors(open_reader(metadata::make_ancestor(volume.record, snapshot)),
+                                   metadata::get_ancestors(volume.record, snapshot.sequence()),
+                                   std::bind_front(&SnapshotClient::open_reader, this))});
   continue_read(reads_.begin());
 }
 

@@ -9,8 +9,8 @@
 
 namespace remora::sim {
 
-// Creates, reads and deletes snapshots beside the operator's commands, and reports the results to
-// each volume's SnapshotChecker.
+// Creates, reads, clones and deletes snapshots beside the operator's commands, and reports the
+// results to each volume's SnapshotChecker.
 class SnapshotClient {
  public:
   SnapshotClient(Cluster& cluster, Operator& administrator);
@@ -21,6 +21,9 @@ class SnapshotClient {
   // Returns the name that each snapshot of the group gets.
   std::string create_snapshots(const std::vector<MonitoredVolume*>& volumes);
   void delete_snapshot(MonitoredVolume& volume, const proto::Snapshot& snapshot);
+  // Returns the clone's name.
+  std::string create_clone(const MonitoredVolume& parent, const proto::Snapshot& snapshot);
+  void flatten_volume(const MonitoredVolume& volume);
   // Reads every window through the production reader.
   void read_snapshot(MonitoredVolume& volume, const proto::Snapshot& snapshot);
 
@@ -34,11 +37,13 @@ class SnapshotClient {
     MonitoredVolume& volume;
     uint64_t snapshot_id;
     std::vector<BlockSet::Interval> remaining_ranges;
-    std::unique_ptr<MemberSnapshotReader> reader;
+    std::unique_ptr<SnapshotReader> reader;
   };
 
   void schedule_random_command();
   void send_random_command();
+  void send_clone_command(MonitoredVolume& volume);
+  std::unique_ptr<SnapshotReader> open_reader(const proto::Ancestor& layer);
   template <class Request, class Response, class Function>
   void call_leader(const rpc::Method<Request, Response>& method, const Request& request,
                    Function on_success);
@@ -54,6 +59,7 @@ class SnapshotClient {
   bool is_active_ = false;
   size_t pending_count_ = 0;
   uint64_t group_count_ = 0;
+  uint64_t clone_count_ = 0;
   absl::Status last_status_;
 };
 

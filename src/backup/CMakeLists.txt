@@ -1,1 +1,1 @@
-remora_library(backup DEPENDS remora_protocol TEST_DEPENDS remora_sim_io)
+remora_library(backup DEPENDS remora_snapshot TEST_DEPENDS remora_sim_io)

@@ -17,9 +17,11 @@ uint32_t get_zero_block_checksum() {
 absl::Status BaseComparison::add_slice(BlockIndex first_block, const proto::FillResponse& slice) {
   const BlockIndex end_block(slice.end_block());
   unchanged_blocks_.add(first_block, end_block);
+  BlockSet unwritten_blocks(first_block, end_block);
   std::span<const uint32_t> checksums(slice.checksums().data(), slice.checksums_size());
   for (const proto::BlockRun& run : slice.runs()) {
     const BlockIndex block(run.first_block());
+    unwritten_blocks.remove(block, block + run.block_count());
     const uint64_t checksum_count = run.is_zero() ? 0 : run.block_count();
     if (checksum_count > checksums.size()) {
       return absl::InternalError(
@@ -34,6 +36,14 @@ absl::Status BaseComparison::add_slice(BlockIndex first_block, const proto::Fill
       }
     }
     checksums = checksums.subspan(checksum_count);
+  }
+  if (parent_ != nullptr) {
+    REMORA_RETURN_IF_ERROR(
+        parent_->read_blocks(unwritten_blocks, [this](BlockIndex block, Bytes data) {
+          for (; !data.empty(); ++block, data = data.subspan(kBlockBytes))
+            checksums_[block] = compute_checksum(data.first(kBlockBytes));
+          return absl::OkStatus();
+        }));
   }
   if (end_block != end_block_ && get_chunk(end_block) == get_chunk(first_block))
     return absl::OkStatus();

@@ -12,9 +12,11 @@ namespace remora::backup {
 // been rolled back and has reused sequences.
 class BaseComparison {
  public:
-  // `base` outlives the comparison, which ends at `end_block`.
-  BaseComparison(const ImageReader& base, Sequence base_sequence, BlockIndex end_block)
-      : base_(base), base_sequence_(base_sequence), end_block_(end_block) {}
+  // `base` outlives the comparison, which ends at `end_block`. So does `parent`, which is null
+  // unless the volume is a clone.
+  BaseComparison(const ImageReader& base, Sequence base_sequence, BlockIndex end_block,
+                 const ImageReader* parent = nullptr)
+      : base_(base), parent_(parent), base_sequence_(base_sequence), end_block_(end_block) {}
 
   // `slice` lists all versions, from `first_block`. The slices of a chunk arrive in order.
   absl::Status add_slice(BlockIndex first_block, const proto::FillResponse& slice);
@@ -24,6 +26,7 @@ class BaseComparison {
   absl::Status compare_range(BlockIndex begin, BlockIndex end);
 
   const ImageReader& base_;
+  const ImageReader* parent_;
   const Sequence base_sequence_;
   const BlockIndex end_block_;
   // These two hold a chunk's slices until its last one, so that its tables are read once.

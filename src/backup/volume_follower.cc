@@ -143,7 +143,8 @@ void VolumeFollower::compare_base(Callback<void()> done) {
     range = {base.newest_write.block, base.newest_write.block + 1};
   }
   state_ = State::kCheckingBase;
-  comparison_ = std::make_unique<BaseComparison>(*target_.base_image, base.sequence, range.end);
+  comparison_ = std::make_unique<BaseComparison>(*target_.base_image, base.sequence, range.end,
+                                                 target_.parent_image);
   slices_.read_checksums(range, std::move(done));
 }
 

@@ -10,8 +10,9 @@ struct ExportTarget {
   std::string volume_name;
   ExportPoint base;  // What `image` holds at the start. For a full export, only the volume id.
   ImageWriter* image = nullptr;
-  const ImageReader* base_image = nullptr;  // Not used by a full export.
-  uint64_t base_owner_process_id = 0;       // From the base's ExportResult.
+  const ImageReader* base_image = nullptr;    // Not used by a full export.
+  uint64_t base_owner_process_id = 0;         // From the base's ExportResult.
+  const ImageReader* parent_image = nullptr;  // Of a clone. A full export's `image` starts with it.
 };
 
 struct ExportResult {

@@ -1,6 +1,7 @@
 #include "cli/volume_command_line.h"
 
 #include "config/sizes.h"
+#include "metadata/snapshots.h"
 
 namespace remora::cli {
 namespace {
@@ -100,12 +101,9 @@ void add_export_command(CLI::App& group, CommonArguments& common, ExportArgument
 }
 
 void add_salvage_command(CLI::App& group, CommonArguments& common, SalvageArguments& salvage) {
-  CLI::App& command =
-      add_command(group, common, "salvage",
-                  "Copy what remains of a volume that has lost too many members", [&] {
-                    return run_client_command(salvage_volume, common,
-                                              common.get_directory_or_default(), salvage);
-                  });
+  CLI::App& command = add_command(
+      group, common, "salvage", "Copy what remains of a volume that has lost too many members",
+      [&] { return run_client_command(salvage_volume, common, salvage); });
   add_parsed_option(command, "NAME", "", salvage.name, parse_volume_name,
                     "The damaged volume, which stays unchanged")
       ->required();
@@ -148,6 +146,22 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
   add_host_option(create, "--host", "Place one copy on this host");
   add_limit_options(create, volume);
   add_zones_option(create, volume);
+
+  CLI::App& clone = add_command(group, common, "clone",
+                                "Create a volume with a snapshot's content, without copying it",
+                                [&] { return run_client_command(create_volume, common, volume); });
+  add_parsed_option(clone, "SNAPSHOT", "", volume.parent, metadata::parse_snapshot_name,
+                    "VOLUME@NAME")
+      ->required();
+  add_parsed_option(clone, "NAME", "", volume.name, parse_volume_name, "The volume to create")
+      ->required();
+  add_parsed_option(clone, "--size", "SIZE", volume.size_bytes, parse_size,
+                    "At least the snapshot's size, which is the default");
+  add_host_option(clone, "--host", "Place one copy on this host");
+  add_limit_options(clone, volume);
+  add_zones_option(clone, volume);
+  add_volume_command("flatten", flatten_volume,
+                     "Copy the parent's blocks into a clone, also while in use");
   add_list_command(group, common, arguments.filter);
 
   auto& resize = add_volume_command("resize", resize_volume, "Grow a volume, also while in use");

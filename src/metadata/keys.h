@@ -6,6 +6,7 @@
 //   orders/HOST/attachments/VOLUME_ID    Attachment      placement, any host
 //   orders/placement/events/TIME-ID      Event           placement, any host
 //   orders/placement/commands/SLOT       (empty)         placement, any host
+//   orders/placement/clones/ID/ID/ID     (clones.h)      placement, any host
 //   orders/HOST/address                  HostRecord      that host, while frozen
 //   orders/HOST/omitted-volumes          (empty)         a recovery
 //   orders/HOST/unread-cluster-id        (empty)         a recovery

@@ -95,6 +95,7 @@ absl::Status add_snapshot(proto::VolumeRecord& record, const proto::Snapshot& sn
     return absl::AbortedError(fmt::format("the owner of volume '{}' has changed", record.name()));
   }
   if (snapshot.sequence() < record.snapshot_stamp() ||
+      snapshot.sequence() < record.lineage().flattened_sequence() ||
       (record.snapshots_decided_through() != 0 &&
        snapshot.sequence() <= record.snapshots_decided_through())) {
     return absl::AbortedError(fmt::format("volume '{}' no longer retains sequence={}",

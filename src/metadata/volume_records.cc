@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "metadata/clones.h"
 #include "metadata/encoding.h"
 #include "metadata/generation.h"
 #include "metadata/keys.h"
@@ -116,6 +117,11 @@ Transaction make_volume_transaction(const VersionedVolume& current,
   const proto::VolumeRecord& after = next != nullptr ? *next : empty_record;
   add_tombstones(before, current.revision, after, transaction);
   update_attachment_keys(before, after, transaction);
+  const std::string old_clone_key = get_clone_key(before);
+  if (const std::string clone_key = get_clone_key(after); clone_key != old_clone_key) {
+    if (!old_clone_key.empty()) transaction.deletes.push_back(old_clone_key);
+    if (!clone_key.empty()) transaction.puts.push_back({clone_key, after.name()});
+  }
   return transaction;
 }
 

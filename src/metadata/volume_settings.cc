@@ -1,6 +1,7 @@
 #include "metadata/volume_settings.h"
 
 #include "base/status_macros.h"
+#include "metadata/clones.h"
 #include "metadata/snapshots.h"
 
 namespace remora::metadata {
@@ -56,6 +57,8 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
 
   record.set_size_bytes(size_bytes);
   if (update.has_spreads_over_zones()) record.set_spreads_over_zones(update.spreads_over_zones());
+  if (update.starts_flatten() && !get_ancestors(record).empty())
+    record.mutable_lineage()->set_is_flattening(true);
   if (sets_limits(update)) *record.mutable_limits() = limits;
   if (starts_restore || update.finishes_import()) {
     record.set_is_importing(!update.finishes_import());

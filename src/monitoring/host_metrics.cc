@@ -143,6 +143,12 @@ void add_host_metrics(MetricSet& metrics, const proto::HostStatistics& host) {
   add_guest_metrics(metrics, "read", host.guests().read());
   add_guest_metrics(metrics, "write", host.guests().write());
   add_guest_metrics(metrics, "discard", host.guests().discard());
+  metrics.add_counter("parent_read_bytes_total",
+                      "Bytes that clones have read from their ancestors.",
+                      host.ancestor_read_bytes(), {});
+  metrics.add_counter("parent_fetched_bytes_total",
+                      "The part of them that was not in the host's cache.",
+                      host.ancestor_fetched_bytes(), {});
   std::set<std::string> paths;
   for (proto::StoreStatistics store : host.stores()) {
     // A missing store keeps its path when another store moves there, and labels must be unique.

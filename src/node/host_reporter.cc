@@ -126,6 +126,10 @@ void HostReporter::collect_statistics(ResultCallback<proto::HostStatistics> done
       if (!part) return done(absl::UnavailableError("an I/O thread did not answer in time"));
       total.guests.add_counters(part->guests);
       total.stores.merge(part->stores);
+      statistics.set_ancestor_read_bytes(statistics.ancestor_read_bytes() +
+                                         part->ancestor_read_bytes);
+      statistics.set_ancestor_fetched_bytes(statistics.ancestor_fetched_bytes() +
+                                            part->ancestor_fetched_bytes);
       statistics.mutable_attachments()->Add(part->attachments.begin(), part->attachments.end());
     }
     *statistics.mutable_guests() = total.guests.make_statistics(GuestCounters::Buckets::kIncluded);

@@ -130,6 +130,8 @@ proto::HostReport IoWorker::make_report() const {
 
 IoWorker::Statistics IoWorker::make_statistics() const {
   Statistics statistics{.guests = attachments_.sum_counters(),
+                        .ancestor_read_bytes = ancestor_cache_.get_read_bytes(),
+                        .ancestor_fetched_bytes = ancestor_cache_.get_fetched_bytes(),
                         .attachments = attachments_.describe_owners()};
   for (const auto& [id, members] : members_)
     statistics.stores[id] = describe_store(members.get_context());

@@ -6,6 +6,7 @@
 #include "node/volume_commands.h"
 #include "proto/copy_limits.pb.h"
 #include "replication/member/member_service.h"
+#include "replication/snapshot/ancestor_cache.h"
 
 namespace remora {
 
@@ -48,6 +49,8 @@ class IoWorker {
   proto::HostReport make_report() const;
   struct Statistics {
     GuestCounters guests;
+    uint64_t ancestor_read_bytes = 0;
+    uint64_t ancestor_fetched_bytes = 0;
     std::vector<proto::AttachmentStatistics> attachments;
     std::map<StoreId, proto::StoreStatistics> stores;
   };
@@ -68,6 +71,7 @@ class IoWorker {
   std::map<StoreId, MemberService> members_;
   std::map<StoreId, uint64_t> filled_bytes_;  // At the last limit_copies().
   rpc::Server volume_server_;
+  AncestorCache ancestor_cache_{host_, volume_server_};
   AttachmentTable attachments_;
   VolumeCommands commands_;
 };

@@ -85,6 +85,8 @@ class PlacementService::Instance {
         options_(std::move(options)),
         event_log_(loop, store_) {
     add_command(rpc::kCreateVolume, &VolumeCommands::create_volume);
+    add_command(rpc::kCloneVolume, &VolumeCommands::clone_volume);
+    add_command(rpc::kFlattenVolume, &VolumeCommands::update_volume);
     add_command(rpc::kDeleteVolume, &VolumeCommands::delete_volume);
     add_command(rpc::kResizeVolume, &VolumeCommands::update_volume);
     add_command(rpc::kLimitVolume, &VolumeCommands::update_volume);

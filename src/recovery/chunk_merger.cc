@@ -101,6 +101,15 @@ bool ChunkMerger::is_superseded(BlockIndex damaged_block,
   return sequences.contains(blocks_[damaged_block - first_block_].version + 1, survey_.end + 1);
 }
 
+BlockSet ChunkMerger::get_unwritten_blocks() const {
+  BlockSet blocks;
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    if (blocks_[index].version == Sequence())
+      blocks.add(first_block_ + index, first_block_ + index + 1);
+  }
+  return blocks;
+}
+
 absl::Status ChunkMerger::write_blocks(RangeWriter write_range) const {
   const uint64_t chunk_offset_bytes = first_block_.value() * kBlockBytes;
   const auto data =

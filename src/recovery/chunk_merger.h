@@ -22,6 +22,8 @@ class ChunkMerger {
   // Skips damaged blocks. Any other error of a survivor fails the call.
   absl::Status copy_chunk(ChunkIndex chunk, RangeWriter write_range);
 
+  // The blocks of the last chunk of which no survivor has a version.
+  BlockSet get_unwritten_blocks() const;
   // Blocks whose highest version may be a damaged one. They got an older version, or zeros.
   const BlockSet& get_unreadable_blocks() const { return unreadable_blocks_; }
 

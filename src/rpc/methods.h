@@ -61,6 +61,7 @@ class PrepareHandoverResponse;
 class RankVolumesRequest;
 class ReadSnapshotRequest;
 class ReadSnapshotResponse;
+class ReadAncestorRequest;
 class ReadTailRequest;
 class ReadTailResponse;
 class ReadTapRequest;
@@ -174,6 +175,8 @@ inline constexpr Method<proto::ReadTapRequest, proto::ReadTapResponse> kReadTap{
 
 // CLI to placement service. An instance that is not the leader fails with kUnavailable.
 inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{add_deadline({64, "volume create", kHypervisors})};
+inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCloneVolume{add_deadline({226, "volume clone", kAdministrators})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFlattenVolume{add_deadline({227, "volume flatten", kAdministrators})};
 inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kDeleteVolume{add_deadline({65, "volume delete", kHypervisors})};
 inline constexpr Method<proto::AttachVolumeRequest, proto::AttachmentInfo> kAttachVolume{add_deadline({66, "volume attach", kHypervisors})};
 inline constexpr Method<proto::DetachVolumeRequest, proto::DetachVolumeResponse> kDetachVolume{add_deadline({67, "volume detach", kHypervisors})};
@@ -211,6 +214,7 @@ inline constexpr Method<proto::Empty, proto::Empty> kCheckLeader{{120, "check le
 
 // Snapshots: to a member, between owners, from the placement service to a host, and from the CLI.
 inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshot{{180, "read snapshot", kHosts | kAdministrators, /*tolerates_queueing=*/true}};
+inline constexpr Method<proto::ReadAncestorRequest, proto::ReadSnapshotResponse> kReadAncestor{{225, "read ancestor", kHosts}};
 inline constexpr Method<proto::CutStepRequest, proto::StreamCut> kRunCutStep{{181, "run cut step", kHosts}};
 inline constexpr Method<proto::CutStreamsRequest, proto::CutStreamsResponse> kCutStreams{{182, "cut streams", kAdministrators}};
 inline constexpr Method<proto::HostSnapshotRequest, proto::AttachmentInfo> kUpdateSnapshotExport{{183, "update snapshot export", kAdministrators}};

@@ -22,6 +22,8 @@ FRONTENDS = ("nbd", "vhost-user")
 RECONNECT_TIMEOUT_S = 600
 
 Disk = list[str]  # QEMU's arguments for one disk, with {id} for a name that is unique in the VM.
+ROOT_DISK = ["-blockdev", f"driver=file,node-name={{id}},filename={GUEST_DIRECTORY}/root.ext4,"
+             "read-only=on", "-device", "virtio-blk-pci,drive={id}"]
 
 
 def is_kvm_usable() -> bool:
@@ -68,9 +70,9 @@ class Machine(GuestShell):
     """One QEMU process. The guest sees `disks` as /dev/vdb, /dev/vdc and so on."""
 
     def __init__(self, directory: Path, disks: Sequence[Disk], is_incoming: bool = False,
-                 cpu_count: int = 2, memory_mib: int = 512) -> None:
+                 cpu_count: int = 2, memory_mib: int = 512, root_disk: Disk | None = None) -> None:
         self.directory = Path(tempfile.mkdtemp(prefix="vm-", dir=directory))
-        arguments = self._make_arguments(disks, cpu_count, memory_mib)
+        arguments = self._make_arguments([root_disk or ROOT_DISK, *disks], cpu_count, memory_mib)
         if is_incoming:
             arguments += ["-incoming", f"unix:{self.directory}/migration"]
         with open(self.directory / "qemu.log", "wb") as log:
@@ -158,8 +160,6 @@ class Machine(GuestShell):
             "-qmp", f"unix:{self.directory}/monitor,server=on,wait=off",
             "-chardev", f"socket,id=agent,path={self.directory}/agent,server=on,wait=off",
             "-device", "virtio-serial-pci", "-device", "virtserialport,chardev=agent",
-            "-blockdev", f"driver=file,node-name=root,filename={GUEST_DIRECTORY}/root.ext4,"
-            "read-only=on", "-device", "virtio-blk-pci,drive=root",
             *(argument.replace("{id}", f"disk{index}")
               for index, disk in enumerate(disks) for argument in disk)]
 

@@ -10,12 +10,14 @@ from tests.support.waiting import POLL_INTERVAL_S, wait_until
 
 
 class Volume:
-    def __init__(self, cluster: Cluster, name: str, size_bytes: int, host: str = "host0") -> None:
-        """Creates the volume with a copy on `host`."""
+    def __init__(self, cluster: Cluster, name: str, size_bytes: int, host: str = "host0",
+                 parent: str | None = None) -> None:
+        """Creates the volume with a copy on `host`, as a clone if `parent` names a snapshot."""
         self.cluster = cluster
         self.name = name
         self.size_bytes = size_bytes
-        self.run("create", f"--size {size_bytes} --host {host}")
+        self.run("create" if parent is None else f"clone {parent}",
+                 f"--size {size_bytes} --host {host}")
 
     def run(self, verb: str, options: str = "") -> Json:
         output: Json = self.cluster.run(f"volume {verb} {self.name} {options}")

@@ -1,12 +1,14 @@
 #include "cli/client/export_command.h"
 
 #include "backup/export_job.h"
+#include "cli/client/cluster_access.h"
 #include "cli/client/export_checksum.h"
 #include "cli/client/image_commands.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/qcow2_writer.h"
 #include "cli/client/raw_writer.h"
 #include "metadata/names.h"
+#include "metadata/snapshots.h"
 #include "network/tls_network.h"
 #include "os/interrupt.h"
 
@@ -26,16 +28,27 @@ struct VolumeExport {
   std::string base_path;
   std::vector<ExportFile> base_chain;
   VerifiedExport base;
+  std::string snapshot_name;
+  // That snapshot, or else a clone's parent.
+  std::unique_ptr<backup::SnapshotImage> snapshot;
   std::unique_ptr<PartialFile> file;
   std::unique_ptr<backup::ImageWriter> writer;
 };
 
 absl::Status add_volume(PlacementClient& client, ImageArguments image,
                         std::vector<VolumeExport>& exports) {
-  REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(image.name));
+  proto::SnapshotName source;
+  source.set_volume(image.name);
+  if (image.name.find('@') != std::string::npos) {
+    REMORA_ASSIGN_OR_RETURN(source, metadata::parse_snapshot_name(image.name));
+  }
+  REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(source.volume()));
   if (image.path == "-")
     return absl::InvalidArgumentError(
         "an export needs a seekable file, not stdout; pass ./- for a file of that name");
+  if (!exports.empty() && exports.front().snapshot_name.empty() != source.name().empty())
+    return absl::InvalidArgumentError(
+        "snapshots and volumes have no common point in time; export them separately");
   const fs::path path = fs::weakly_canonical(fs::absolute(image.path));
   for (const VolumeExport& other : exports) {
     if (other.image.name != image.name && other.description.path != path) continue;
@@ -45,13 +58,15 @@ absl::Status add_volume(PlacementClient& client, ImageArguments image,
   image.format = get_stated_format(image);
   if (image.format.empty()) image.format = "raw";
   proto::NamedVolumeRequest request;
-  request.set_name(image.name);
+  request.set_name(source.volume());
   REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_idempotent(rpc::kShowVolume, request));
-  if (volume.is_importing()) return backup::make_importing_error(image.name);
+  if (volume.is_importing() && source.name().empty())
+    return backup::make_importing_error(image.name);
   exports.push_back(
       {.image = std::move(image),
        .volume = volume,
-       .description = {.path = path, .base = {.volume_id = VolumeId(volume.volume_id())}}});
+       .description = {.path = path, .base = {.volume_id = VolumeId(volume.volume_id())}},
+       .snapshot_name = source.name()});
   return absl::OkStatus();
 }
 
@@ -91,6 +106,20 @@ absl::Status add_base(const std::string& path, std::vector<VolumeExport>& export
   return encode_export_header(entry->description).status();
 }
 
+absl::Status open_snapshot(ClusterAccess& access, VolumeExport& entry) {
+  if (entry.snapshot_name.empty() && entry.volume.parent().empty()) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(const auto sources, access.find_sources(entry.volume.name()));
+  metadata::Ancestors layers = metadata::get_ancestors(sources.record());
+  if (!entry.snapshot_name.empty()) {
+    REMORA_ASSIGN_OR_RETURN(layers, metadata::list_layers(sources.record(), entry.snapshot_name));
+    // Without a volume id, the file cannot be the base of an incremental export.
+    entry.description.base = {};
+    entry.description.point = {.size_bytes = layers[0].size_bytes()};
+  }
+  if (!layers.empty()) entry.snapshot = std::make_unique<backup::SnapshotImage>(access, layers);
+  return absl::OkStatus();
+}
+
 absl::StatusOr<backup::ExportTarget> create_image(VolumeExport& entry) {
   REMORA_ASSIGN_OR_RETURN(entry.file,
                           PartialFile::create(entry.image.path, entry.image.may_overwrite));
@@ -103,13 +132,18 @@ absl::StatusOr<backup::ExportTarget> create_image(VolumeExport& entry) {
   if (!entry.base_chain.empty()) {
     REMORA_ASSIGN_OR_RETURN(entry.base, verify_export(entry.base_chain));
   }
+  if (entry.snapshot && entry.base_chain.empty()) {
+    REMORA_RETURN_IF_ERROR(entry.snapshot->read_blocks(
+        entry.snapshot->get_all_blocks(),
+        std::bind_front(&backup::ImageWriter::write_blocks, entry.writer.get())));
+  }
   return backup::ExportTarget{
       .volume_name = entry.image.name,
       .base = entry.description.base,
       .image = entry.writer.get(),
       .base_image = &entry.base.reader,
-      .base_owner_process_id =
-          entry.base.file.identity.value_or(ExportIdentity()).owner_process_id};
+      .base_owner_process_id = entry.base.file.identity.value_or(ExportIdentity()).owner_process_id,
+      .parent_image = entry.snapshot.get()};
 }
 
 absl::Status publish_images(std::vector<VolumeExport>& exports,
@@ -204,6 +238,7 @@ CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_di
     return absl::InvalidArgumentError(
         fmt::format("expected pairs of NAME and FILE, but '{}' has no FILE", words.back()));
   }
+  REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
   std::vector<VolumeExport> exports;
   for (size_t index = 0; index < words.size(); index += 2) {
     REMORA_RETURN_IF_ERROR(add_volume(
@@ -211,12 +246,16 @@ CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_di
         {words[index], words[index + 1], arguments.host, arguments.format, arguments.may_overwrite},
         exports));
   }
+  const bool has_snapshots = !exports.front().snapshot_name.empty();
+  if (has_snapshots && !arguments.base_paths.empty())
+    return absl::InvalidArgumentError(
+        "--base does not apply to a snapshot; use `snapshot send --since`");
   for (const std::string& path : arguments.base_paths)
     REMORA_RETURN_IF_ERROR(add_base(path, exports));
 
   defer_termination_signals();
-  if (const VolumeExport& first = exports.front(); !arguments.host.empty() && exports.size() == 1 &&
-                                                   first.base_path.empty() &&
+  if (const VolumeExport& first = exports.front(); !has_snapshots && !arguments.host.empty() &&
+                                                   exports.size() == 1 && first.base_path.empty() &&
                                                    first.volume.owner().empty()) {
     const absl::Status status = check_detach_quorum(client, first.volume);
     if (absl::IsFailedPrecondition(status)) {
@@ -229,9 +268,18 @@ CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_di
   }
   std::vector<backup::ExportTarget> targets;
   for (VolumeExport& entry : exports) {
+    REMORA_RETURN_IF_ERROR(open_snapshot(*access, entry));
     REMORA_ASSIGN_OR_RETURN(targets.emplace_back(), create_image(entry));
   }
-  REMORA_ASSIGN_OR_RETURN(const auto results, run_export_job(client, cluster_directory, targets));
+  std::vector<backup::ExportResult> results;
+  if (has_snapshots) {
+    for (const VolumeExport& entry : exports) {
+      REMORA_RETURN_IF_ERROR(entry.writer->finish_image(entry.description.point));
+      results.push_back({.point = entry.description.point});
+    }
+  } else {
+    REMORA_ASSIGN_OR_RETURN(results, run_export_job(client, cluster_directory, targets));
+  }
   REMORA_RETURN_IF_ERROR(publish_images(exports, results));
   return describe_exports(exports, results);
 }

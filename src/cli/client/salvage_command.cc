@@ -2,12 +2,12 @@
 
 #include <absl/strings/str_join.h>
 
+#include "cli/client/cluster_access.h"
 #include "cli/client/image_commands.h"
 #include "cli/client/nbd_writer.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/volume_commands.h"
 #include "config/sizes.h"
-#include "network/tls_network.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
 #include "proto/backup.pb.h"
@@ -69,8 +69,12 @@ class HostReplicaReader final : public recovery::ReplicaReader {
 
 class Salvage {
  public:
-  Salvage(recovery::ReplicaReader& reader, const recovery::SalvageSurvey& survey)
-      : reader_(reader), survey_(survey), merger_(reader, survey) {}
+  Salvage(ClusterAccess& access, recovery::ReplicaReader& reader,
+          const recovery::SalvageSurvey& survey)
+      : reader_(reader), survey_(survey), merger_(reader, survey) {
+    const metadata::Ancestors& ancestors = metadata::get_ancestors(survey.record);
+    if (!ancestors.empty()) parent_.emplace(access, ancestors);
+  }
 
   absl::Status copy_chunks(ChunkMerger::RangeWriter write_range) {
     ProgressBar bar("Salvaging");
@@ -78,11 +82,21 @@ class Salvage {
       salvaged_bytes_ += data.size();
       return write_range(offset_bytes, data);
     };
-    const auto chunk_count = static_cast<double>(survey_.data_chunks.get_count());
+    ChunkBitmap chunks = survey_.data_chunks;
+    if (parent_) REMORA_RETURN_IF_ERROR(parent_->add_data_chunks(chunks));
+    const auto chunk_count = static_cast<double>(chunks.get_count());
     double copied_count = 0;
-    for (auto chunk = survey_.data_chunks.find_first(); chunk;
-         chunk = survey_.data_chunks.find_first(*chunk + 1)) {
+    const auto write_inherited_blocks = [&](BlockIndex block, Bytes data) {
+      const uint64_t offset_bytes = block.value() * kBlockBytes;
+      const std::string_view text(reinterpret_cast<const char*>(data.data()), data.size());
+      return write_and_count(offset_bytes,
+                             text.substr(0, survey_.record.size_bytes() - offset_bytes));
+    };
+    for (auto chunk = chunks.find_first(); chunk; chunk = chunks.find_first(*chunk + 1)) {
       REMORA_RETURN_IF_ERROR(merger_.copy_chunk(*chunk, write_and_count));
+      if (parent_)
+        REMORA_RETURN_IF_ERROR(
+            parent_->read_blocks(merger_.get_unwritten_blocks(), write_inherited_blocks));
       bar.set_fraction(++copied_count / chunk_count);
     }
     return check_survey_is_current(reader_, survey_);
@@ -192,6 +206,7 @@ class Salvage {
   recovery::ReplicaReader& reader_;
   const recovery::SalvageSurvey& survey_;
   ChunkMerger merger_;
+  std::optional<backup::SnapshotImage> parent_;
   uint64_t salvaged_bytes_ = 0;
 };
 
@@ -210,24 +225,19 @@ absl::StatusOr<proto::VolumeSources> find_sources(PlacementClient& client,
 
 }  // namespace
 
-CommandResult salvage_volume(PlacementClient& client,
-                             const std::filesystem::path& cluster_directory,
-                             const SalvageArguments& arguments) {
+CommandResult salvage_volume(PlacementClient& client, const SalvageArguments& arguments) {
   if (!arguments.is_dry_run && arguments.target_name.empty() && arguments.output_path.empty()) {
     return absl::InvalidArgumentError("expected --to, --output or --dry-run");
   }
   REMORA_ASSIGN_OR_RETURN(const auto sources, find_sources(client, arguments));
 
-  REMORA_ASSIGN_OR_RETURN(const auto config,
-                          load_client_config(cluster_directory / kClientConfigName));
-  REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create());
-  REMORA_ASSIGN_OR_RETURN(const auto network, create_network(*reactor, config.tls));
-  HostReplicaReader reader(*reactor, *network, sources);
+  REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
+  HostReplicaReader reader(access->get_loop(), access->get_network(), sources);
   REMORA_ASSIGN_OR_RETURN(const auto survey, arguments.reads_lost_writes
                                                  ? survey_lost_writes(reader, sources)
                                                  : survey_sources(reader, sources));
 
-  Salvage salvage(reader, survey);
+  Salvage salvage(*access, reader, survey);
   if (arguments.is_dry_run) {
     REMORA_RETURN_IF_ERROR(
         salvage.copy_chunks([](uint64_t, std::string_view) { return absl::OkStatus(); }));

@@ -20,8 +20,6 @@ struct SalvageArguments {
   bool reads_lost_writes = false;
 };
 
-CommandResult salvage_volume(PlacementClient& client,
-                             const std::filesystem::path& cluster_directory,
-                             const SalvageArguments& arguments);
+CommandResult salvage_volume(PlacementClient& client, const SalvageArguments& arguments);
 
 }  // namespace remora::cli

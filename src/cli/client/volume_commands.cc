@@ -10,8 +10,10 @@
 #include "cli/client/diagnosis_output.h"
 #include "cli/client/snapshot_commands.h"
 #include "cli/client/volume_list_commands.h"
+#include "cli/client/waiting.h"
 #include "config/sizes.h"
 #include "proto/host_control.pb.h"
+#include "proto/volumes.pb.h"
 
 namespace remora::cli {
 namespace {
@@ -81,6 +83,8 @@ Json make_volume_json(const proto::VolumeStatus& volume) {
       {"limits", make_limits_json(volume.limits())},
       {"zones", format_zone_policy(volume.spreads_over_zones())},
       {"serial", volume.serial()},
+      {"parent", make_string_or_null(volume.parent())},
+      {"is_flattening", volume.is_flattening()},
       {"vm",
        volume.has_vm() ? Json{{"name", volume.vm().name()}, {"uuid", volume.vm().uuid()}} : Json()},
       {"is_importing", volume.is_importing()},
@@ -115,6 +119,9 @@ std::string format_volume(const proto::VolumeStatus& volume) {
   }
   if (volume.spreads_over_zones()) fields.push_back({"Zones:", format_zone_policy(true)});
   if (!volume.serial().empty()) fields.push_back({"Serial:", volume.serial()});
+  if (!volume.parent().empty())
+    fields.push_back(
+        {"Parent:", volume.parent() + (volume.is_flattening() ? " (flattening)" : "")});
   if (volume.has_vm()) fields.push_back({"VM:", volume.vm().name()});
   if (volume.is_importing()) fields.push_back({"Import:", "not finished"});
   if (!volume.wait_reason().empty()) fields.push_back({"Waiting:", volume.wait_reason()});
@@ -181,8 +188,32 @@ CommandResult create_volume(PlacementClient& client, const VolumeArguments& argu
   if (arguments.bytes_per_second) {
     request.mutable_limits()->set_bytes_per_second(*arguments.bytes_per_second);
   }
-  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_once(rpc::kCreateVolume, request));
+  const bool is_clone = !arguments.parent.volume().empty();
+  if (is_clone) *request.mutable_parent() = arguments.parent;
+  REMORA_ASSIGN_OR_RETURN(
+      const auto volume,
+      client.call_once(is_clone ? rpc::kCloneVolume : rpc::kCreateVolume, request));
   return describe_volume(volume);
+}
+
+CommandResult flatten_volume(PlacementClient& client, const VolumeArguments& arguments) {
+  proto::VolumeUpdate update;
+  update.set_name(arguments.name);
+  update.set_starts_flatten(true);
+  REMORA_RETURN_IF_ERROR(client.call_idempotent(rpc::kFlattenVolume, update).status());
+  REMORA_RETURN_IF_ERROR(poll_until_done(std::nullopt, [&]() -> absl::StatusOr<std::string> {
+    REMORA_ASSIGN_OR_RETURN(
+        const auto volume,
+        client.call_idempotent(rpc::kShowVolume,
+                               make_request<proto::NamedVolumeRequest>(arguments)));
+    if (volume.parent().empty()) return "";
+    if (!volume.is_flattening())
+      return absl::AbortedError(fmt::format(
+          "volume '{}' is no longer being flattened; repeat the command", arguments.name));
+    return fmt::format("Copying from {}: {} allocated", volume.parent(),
+                       format_size(volume.allocated_bytes()));
+  }));
+  return describe_completion(arguments, "Flattened");
 }
 
 CommandResult delete_volume(PlacementClient& client, const VolumeArguments& arguments) {

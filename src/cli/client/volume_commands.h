@@ -13,6 +13,7 @@ namespace remora::cli {
 struct VolumeArguments {
   std::string name;
   std::string host;
+  proto::SnapshotName parent;
   uint64_t size_bytes = 0;
   bool is_forced = false;
   std::optional<uint64_t> iops;
@@ -22,7 +23,9 @@ struct VolumeArguments {
 
 const char* get_member_role_name(proto::Role role);
 
+// Creates a clone if `arguments.parent` is set.
 CommandResult create_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult flatten_volume(PlacementClient& client, const VolumeArguments& arguments);
 CommandResult delete_volume(PlacementClient& client, const VolumeArguments& arguments);
 CommandResult attach_volume(PlacementClient& client, const VolumeArguments& arguments);
 CommandResult detach_volume(PlacementClient& client, const VolumeArguments& arguments);

@@ -73,6 +73,7 @@ absl::Status HypervisorPolicy::restrict_request(proto::MigrateVolumeRequest& req
 
 absl::Status HypervisorPolicy::restrict_request(proto::VolumeUpdate& request,
                                                 const proto::VolumeRecord& record) const {
+  if (request.starts_flatten()) return make_denial("flatten a volume");
   if (request.has_size_bytes() || request.has_iops() || request.has_bytes_per_second()) {
     return make_denial("change a volume's size or limits");
   }

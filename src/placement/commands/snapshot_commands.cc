@@ -4,6 +4,7 @@
 #include "metadata/snapshots.h"
 #include "metadata/unproven_records.h"
 #include "placement/commands/change_confirmation.h"
+#include "placement/commands/clone_transactions.h"
 #include "placement/commands/snapshot_creation.h"
 #include "placement/commands/volume_inspection.h"
 #include "placement/commands/volume_update.h"
@@ -69,14 +70,18 @@ void SnapshotCommands::change_record(const std::string& name, const CommandLimit
     if (next.SerializeAsString() == volume.record.SerializeAsString()) return done(volume);
     const bool is_versioned = !metadata::has_same_snapshots(next, volume.record);
     if (is_versioned) next.set_snapshots_version(next.snapshots_version() + 1);
-    auto execute = [=, this, done = std::move(done)](absl::Status base_status) mutable {
-      base_status.Update(limits.deadline.check());
-      if (!base_status.ok()) return done(base_status);
+    const auto send_transaction = [=, this](Transaction transaction, VolumeCallback done) {
       context_.tokens.execute_transaction(
-          limits.deadline, metadata::make_volume_transaction(volume, &next),
+          limits.deadline, std::move(transaction),
           [=, this, done = std::move(done)](const auto& /*result*/) mutable {
             change_record(name, limits, change, report_unknown_outcome(std::move(done)));
           });
+    };
+    auto execute = [=, this, done = std::move(done)](absl::Status base_status) mutable {
+      base_status.Update(limits.deadline.check());
+      if (!base_status.ok()) return done(base_status);
+      make_clone_safe_transaction(context_, lifetime_, volume, &next,
+                                  on_success(std::move(done), send_transaction));
     };
     if (!is_versioned) return execute(absl::OkStatus());
     confirm_change(context_, lifetime_, volume, ChangeKind::kSnapshotsBase, std::move(execute));

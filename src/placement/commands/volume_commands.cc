@@ -11,6 +11,7 @@
 #include "metadata/volume_settings.h"
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/change_confirmation.h"
+#include "placement/commands/clone_transactions.h"
 #include "placement/commands/unserved_volumes.h"
 #include "placement/commands/volume_fence.h"
 #include "placement/commands/volume_inspection.h"
@@ -31,7 +32,6 @@ constexpr int kMaxCreationAttempts = 3;
 constexpr int kMaxDeletionAttempts = 8;
 
 absl::Status validate_request(Context context, const proto::CreateVolumeRequest& request) {
-  REMORA_RETURN_IF_ERROR(metadata::validate_volume_size(request.size_bytes()));
   REMORA_RETURN_IF_ERROR(metadata::validate_io_limits(request.limits()));
   if (context.catalog.get_volumes_by_name().size() >= metadata::kMaxVolumeCount) {
     return absl::ResourceExhaustedError(
@@ -74,32 +74,51 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
 
 void VolumeCommands::create_volume(const proto::CreateVolumeRequest& request,
                                    const CommandLimits& limits, StatusReply done) {
-  const CommandDeadline deadline = limits.deadline;
-  if (absl::Status status = validate_request(context_, request); !status.ok()) return done(status);
-  if (request.host().empty()) return choose_hosts(request, deadline, nullptr, std::move(done));
+  absl::Status status = metadata::validate_volume_size(request.size_bytes());
+  status.Update(validate_request(context_, request));
+  if (!status.ok()) return done(status);
+  choose_members(request, on_success(std::move(done), [this, request, deadline = limits.deadline](
+                                                          const std::vector<Addition>& members,
+                                                          StatusReply done) {
+                   execute_creation(request, deadline, members, {}, std::move(done));
+                 }));
+}
+
+void VolumeCommands::choose_members(const proto::CreateVolumeRequest& request,
+                                    MembersCallback done) {
+  if (request.host().empty()) return choose_hosts(request, nullptr, std::move(done));
   context_.monitor.refresh_host(
-      request.host(), on_success(std::move(done),
-                                 [this, request, deadline](const HostView* host, StatusReply done) {
-                                   choose_hosts(request, deadline, host, std::move(done));
-                                 }));
+      request.host(),
+      on_success(std::move(done), std::bind_front(&VolumeCommands::choose_hosts, this, request)));
 }
 
 // Hosts that have only just started matter only if the known ones do not suffice.
 void VolumeCommands::choose_hosts(const proto::CreateVolumeRequest& request,
-                                  CommandDeadline deadline, const HostView* first_host,
-                                  StatusReply done) {
+                                  const HostView* first_host, MembersCallback done) {
   const auto members =
       plan_initial_members(context_.hosts, first_host, request.spreads_over_zones());
-  if (members.ok() && std::ssize(*members) > kCopyCount) {
-    return execute_creation(request, deadline, *members, {}, std::move(done));
-  }
-  context_.monitor.refresh_all_hosts(
-      [this, request, deadline, first_host, done = std::move(done)]() mutable {
-        const auto members =
-            plan_initial_members(context_.hosts, first_host, request.spreads_over_zones());
-        if (!members.ok()) return done(members.status());
-        execute_creation(request, deadline, *members, {}, std::move(done));
-      });
+  if (members.ok() && std::ssize(*members) > kCopyCount) return done(members);
+  context_.monitor.refresh_all_hosts([this, request, first_host, done = std::move(done)]() mutable {
+    done(plan_initial_members(context_.hosts, first_host, request.spreads_over_zones()));
+  });
+}
+
+void VolumeCommands::clone_volume(const proto::CreateVolumeRequest& request,
+                                  const CommandLimits& limits, StatusReply done) {
+  absl::Status status = validate_request(context_, request);
+  status.Update(metadata::validate_volume_name(request.parent().volume()));
+  if (!status.ok()) return done(status);
+  const auto create = [this, request, deadline = limits.deadline](
+                          const std::vector<Addition>& members, StatusReply done) {
+    const proto::VolumeRecord record = make_record(context_, request, members);
+    context_.hosts.count_members(record, 1);  // So that concurrent creations choose other hosts.
+    create_clone(context_, lifetime_, request, record, deadline,
+                 [this, record, done = std::move(done)](const auto& clone) mutable {
+                   context_.hosts.count_members(record, -1);
+                   clone.ok() ? reply_to_creation(*clone, std::move(done)) : done(clone.status());
+                 });
+  };
+  choose_members(request, on_success(std::move(done), create));
 }
 
 // An attempt that timed out may still be applied. It must not bring back a deleted volume, so each
@@ -232,17 +251,27 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
 void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion deletion,
                                       EmptyCallback done) {
   const CommandDeadline deadline = deletion.deadline;
+  const bool is_forced = deletion.is_forced;
   if (absl::Status status = deadline.check(); !status.ok()) return done(status);
-  Transaction transaction = metadata::make_volume_transaction(volume, nullptr);
-  transaction.puts.push_back({.key = metadata::kLastDeletionKey});
-  transaction.puts.push_back(
-      metadata::make_deletion_put(VolumeId(volume.record.id()), volume.revision + 1));
-  auto handle_result = [this, id = VolumeId(volume.record.id()), deletion = std::move(deletion),
-                        done = std::move(done)](const auto& result) mutable {
-    if (result.ok() && result->is_applied) return confirm_deletion(deletion, std::move(done));
-    attempt_deletion(id, deletion, std::move(done));
+  auto send_transaction = [this, deadline, id = VolumeId(volume.record.id()),
+                           revision = volume.revision, deletion = std::move(deletion)](
+                              Transaction transaction, EmptyCallback done) {
+    transaction.puts.push_back({.key = metadata::kLastDeletionKey});
+    transaction.puts.push_back(metadata::make_deletion_put(id, revision + 1));
+    auto handle_result = [this, id, deletion, done = std::move(done)](const auto& result) mutable {
+      if (result.ok() && result->is_applied) return confirm_deletion(deletion, std::move(done));
+      attempt_deletion(id, deletion, std::move(done));
+    };
+    context_.tokens.execute_transaction(deadline, std::move(transaction), std::move(handle_result));
   };
-  context_.tokens.execute_transaction(deadline, std::move(transaction), std::move(handle_result));
+  auto check_clones = [this, volume,
+                       done = on_success(std::move(done), std::move(send_transaction))](
+                          const absl::Status& base_status) mutable {
+    if (!base_status.ok()) return done(absl::StatusOr<Transaction>(base_status));
+    make_clone_safe_transaction(context_, lifetime_, volume, nullptr, std::move(done));
+  };
+  if (is_forced || volume.record.snapshots().empty()) return check_clones(absl::OkStatus());
+  confirm_change(context_, lifetime_, volume, ChangeKind::kSnapshotsBase, std::move(check_clones));
 }
 
 void VolumeCommands::confirm_deletion(const Deletion& deletion, EmptyCallback done) {

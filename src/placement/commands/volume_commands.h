@@ -27,6 +27,9 @@ class VolumeCommands {
   // Writes only the record. Hosts create the replicas at the first attachment.
   void create_volume(const proto::CreateVolumeRequest& request, const CommandLimits& limits,
                      StatusReply done);
+  // Also waits until the hosts have stored the record, so that a recovery keeps the clone.
+  void clone_volume(const proto::CreateVolumeRequest& request, const CommandLimits& limits,
+                    StatusReply done);
   void delete_volume(const proto::NamedVolumeRequest& request, const CommandLimits& limits,
                      EmptyCallback done);
   void update_volume(const proto::VolumeUpdate& update, const CommandLimits& limits,
@@ -59,8 +62,12 @@ class VolumeCommands {
     int attempt_count = 0;
   };
 
-  void choose_hosts(const proto::CreateVolumeRequest& request, CommandDeadline deadline,
-                    const HostView* first_host, StatusReply done);
+  using MembersCallback = ResultCallback<std::vector<Addition>>;
+
+  void choose_members(const proto::CreateVolumeRequest& request, MembersCallback done);
+  // `first_host` may be null.
+  void choose_hosts(const proto::CreateVolumeRequest& request, const HostView* first_host,
+                    MembersCallback done);
   // `attempted_ids` are those of earlier attempts whose outcome is unknown.
   void execute_creation(const proto::CreateVolumeRequest& request, CommandDeadline deadline,
                         const std::vector<Addition>& members, std::set<VolumeId> attempted_ids,

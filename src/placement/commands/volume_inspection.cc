@@ -170,6 +170,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     if (!is_unchanged && attempt_count_ < kMaxAttempts) return inspect_members();
     auto status = compute_volume_status(record_, inspections_, commit_point_);
     if (!status.ok()) return done_(status.status());
+    for (proto::SnapshotStatus& snapshot : *status->mutable_snapshots())
+      snapshot.set_clone_count(context_.catalog.count_clones(snapshot.id()));
     if (proto::VolumeStatus copy = *status; !clear_uncertain_figures(copy)) {
       return send_status(*std::move(status));
     }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "metadata/clones.h"
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
@@ -145,6 +146,8 @@ proto::VolumeSummary summarize_volume(const proto::VolumeRecord& record) {
   proto::VolumeSummary summary;
   summary.set_name(record.name());
   summary.set_size_bytes(record.size_bytes());
+  summary.set_parent(metadata::get_parent_name(record));
+  summary.set_is_flattening(record.lineage().is_flattening());
   summary.set_state(get_state(record));
   summary.set_epoch(record.epoch());
   *summary.mutable_limits() = record.limits();

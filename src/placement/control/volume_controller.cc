@@ -352,7 +352,7 @@ bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& reco
   if (reattach_timer_.is_running()) return false;
   if (plan.removal) return true;
   const bool needs_repair =
-      record.needs_repair() ||
+      record.needs_repair() || record.lineage().is_flattening() ||
       std::ranges::any_of(record.members(), [&](const proto::Member& member) {
         const HostView& host = context_.hosts.get_host(member.host());
         return is_replica_suspect(context_, record, member) ||
@@ -371,7 +371,8 @@ bool VolumeController::needs_internal_attachment(const proto::VolumeRecord& reco
 // The report must describe this record: it may predate the last change.
 bool VolumeController::is_converged(const proto::VolumeRecord& record,
                                     const proto::OwnedVolumeReport* report) const {
-  return report != nullptr && report->is_converged() && report->epoch() == record.epoch() &&
+  return report != nullptr && report->is_converged() && !record.lineage().is_flattening() &&
+         report->epoch() == record.epoch() &&
          std::ranges::all_of(record.members(), [&](const proto::Member& member) {
            const auto* state = find_member_state(report, member);
            if (state == nullptr) return false;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "metadata/clones.h"
 #include "metadata/serials.h"
 #include "placement/health/chunk_map.h"
 #include "placement/planning/planner.h"
@@ -102,6 +103,8 @@ proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
     status.mutable_vm()->clear_source_job_id();
   }
   status.set_is_importing(record.is_importing());
+  status.set_parent(metadata::get_parent_name(record));
+  status.set_is_flattening(record.lineage().is_flattening());
   if (has_guest(record)) {
     status.set_owner(record.attachment().host());
     status.set_migration_destination(record.successor().attachment().host());

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "metadata/clones.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
 #include "placement/state/continuation.h"
@@ -123,6 +124,10 @@ void VolumeCatalog::read_through_name_key(const std::string& name,
               lifetime_.guard(on_success(std::move(done), std::move(read_record))));
 }
 
+int VolumeCatalog::count_clones(uint64_t snapshot_id) const {
+  return clone_counts_.contains(snapshot_id) ? clone_counts_.at(snapshot_id) : 0;
+}
+
 void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   const VolumeId id(volume.record.id());
   volume_by_id_[id] = &volume;
@@ -137,12 +142,17 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   if (volume.record.has_predecessor()) {
     volumes_by_source_[volume.record.predecessor().attachment().host()][id] = &volume.record;
   }
+  if (const auto* parent = metadata::find_required_parent(volume.record))
+    ++clone_counts_[parent->snapshot_id()];
   hosts_.count_members(volume.record, 1);
 }
 
 void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
   const VolumeId id(record.id());
   volume_by_id_.erase(id);
+  if (const auto* parent = metadata::find_required_parent(record)) {
+    if (--clone_counts_[parent->snapshot_id()] == 0) clone_counts_.erase(parent->snapshot_id());
+  }
   const auto name = volume_by_name_.find(record.name());
   if (name != volume_by_name_.end() && name->second == id) volume_by_name_.erase(name);
   for (const std::string& host : collect_hosts(record)) volumes_by_host_[host].erase(id);

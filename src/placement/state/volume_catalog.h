@@ -40,6 +40,9 @@ class VolumeCatalog {
   // Returns the hosts that hold a copy of another volume of the same VM.
   std::set<std::string> list_sibling_hosts(const proto::VolumeRecord& record) const;
 
+  // Returns the number of cached volumes that require the snapshot as their parent.
+  int count_clones(uint64_t snapshot_id) const;
+
   // Linearizable reads that also update the cache. They fail with kNotFound for a deleted volume.
   void read_volume(VolumeId volume, ResultCallback<VersionedVolume> done);
   void read_volume(const std::string& name, ResultCallback<VersionedVolume> done);
@@ -73,6 +76,7 @@ class VolumeCatalog {
   absl::node_hash_map<std::string, VolumeIndex> volumes_by_host_;
   absl::node_hash_map<std::string, VolumeIndex> volumes_by_source_;
   std::map<VolumeId, DirectDestination> direct_destinations_;  // Until a later epoch is recorded.
+  std::map<uint64_t, int> clone_counts_;                       // By snapshot id.
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
 };

@@ -44,8 +44,21 @@ void GuestQueue::set_owner(Owner* owner) {
   is_closed_ = false;
   owner_ = owner;
   has_started_ |= owner != nullptr;
+  flattener_.reset();
+  owner_start_time_ = loop_.get_time();
+  start_flattener_if_requested();
   reads_.set_reader(owner);
   writes_.set_owner(owner);
+}
+
+void GuestQueue::handle_write_progress(Sequence commit_point) {
+  writes_.handle_progress(commit_point);
+  start_flattener_if_requested();
+}
+
+void GuestQueue::start_flattener_if_requested() {
+  if (owner_ != nullptr && !flattener_ && owner_->get_effective_record().lineage().is_flattening())
+    flattener_.emplace(loop_, *owner_, writes_, owner_start_time_);
 }
 
 void GuestQueue::forward_reads(BlockReader& reader) {

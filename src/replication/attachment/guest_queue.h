@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/attachment/flattener.h"
 #include "replication/attachment/read_path.h"
 #include "replication/attachment/write_path.h"
 
@@ -8,7 +9,7 @@ namespace remora {
 // A guest's requests. They wait while nothing serves them, and fail while the queue is closed.
 class GuestQueue {
  public:
-  explicit GuestQueue(EventLoop& loop) : failure_timer_(loop) {}
+  explicit GuestQueue(EventLoop& loop) : loop_(loop), failure_timer_(loop) {}
 
   void read(uint64_t offset_bytes, const Buffer& destination, BlockDevice::Completion done);
   // `write.progress` may be null.
@@ -27,7 +28,7 @@ class GuestQueue {
   // With `on_request`, requests wait for the next of these calls, and the first one runs it.
   void close_queue(Callback<void()> on_request = {});
 
-  void handle_write_progress(Sequence commit_point) { writes_.handle_progress(commit_point); }
+  void handle_write_progress(Sequence commit_point);
   // See WritePath.
   void rewrite_block(BlockIndex block, BlockDevice::Completion done);
   void set_write_gate(Callback<bool()> gate) { writes_.set_gate(std::move(gate)); }
@@ -43,15 +44,19 @@ class GuestQueue {
  private:
   BlockDevice::Completion track_initial_write(uint64_t offset_bytes, uint64_t size_bytes,
                                               BlockDevice::Completion done);
+  void start_flattener_if_requested();
   void schedule_failures();
   void fail_requests();
 
+  EventLoop& loop_;
   Owner* owner_ = nullptr;
+  Instant owner_start_time_;
   bool is_closed_ = false;
   Callback<void()> on_request_;
   bool has_started_ = false;
   ReadPath reads_;
   WritePath writes_;
+  std::optional<Flattener> flattener_;
   Timer failure_timer_;
 };
 

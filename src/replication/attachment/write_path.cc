@@ -58,6 +58,41 @@ void WritePath::rewrite_block(BlockIndex block, BlockDevice::Completion done) {
   append_waiting_parts();
 }
 
+void WritePath::copy_blocks(BlockSet::Interval blocks, BlockDevice::Completion done) {
+  const uint64_t block_count = blocks.end - blocks.begin;
+  const auto copy =
+      copies_.insert(copies_.end(), {.part = {.offset_bytes = blocks.begin.value() * kBlockBytes,
+                                              .size_bytes = block_count * kBlockBytes,
+                                              .request = requests_.start_request(std::move(done)),
+                                              .is_copy = true}});
+  for (BlockIndex block = blocks.begin; block < blocks.end; ++block)
+    copy->is_outdated |= owner_->get_stream().find_uncommitted_block(block).has_value();
+  owner_->read({blocks.begin, block_count},
+               owner_lifetime_.guard([this, copy](IoError error, Bytes content) {
+                 if (error == IoError::kNone) {
+                   copy->part.data = Buffer::copy_from(content);
+                   return append_waiting_parts();
+                 }
+                 requests_.finish_part(copy->part.request, error);
+                 copies_.erase(copy);
+               }));
+}
+
+void WritePath::append_copies() {
+  const auto has_data = [](const Copy& copy) { return !copy.part.is_zero(); };
+  for (auto next = std::ranges::find_if(copies_, has_data);
+       next != copies_.end() && can_append(next->part);
+       next = std::ranges::find_if(copies_, has_data)) {
+    const Copy copy = std::move(*next);
+    copies_.erase(next);
+    if (copy.is_outdated) {
+      requests_.finish_part(copy.part.request, IoError::kOutdated);
+    } else {
+      append_record(copy.part, copy.part.size_bytes / kBlockBytes, copy.part.data);
+    }
+  }
+}
+
 void WritePath::abandon_write(const AbandonedWrite& write) {
   if (owner_ == nullptr && !write.is_repeated) ++abandoned_write_count_;
   if (write.may_await_reply) return;
@@ -144,6 +179,7 @@ void WritePath::fail_parts(RingBuffer<Part>& queue) {
 }
 
 void WritePath::enqueue_part(Part part) {
+  if (part.is_copy) return requests_.finish_part(part.request, IoError::kOutdated);
   if (part.size_bytes == 0) {
     waiting_rewrites_.push_back(std::move(part));
     return;
@@ -156,6 +192,7 @@ void WritePath::requeue_parts() {
   abandoned_write_count_ = 0;
   while (!sequenced_.empty()) enqueue_part(sequenced_.pop_front().part);
   for (Merge& merge : std::exchange(merges_, {})) enqueue_part(std::move(merge.part));
+  for (Copy& copy : std::exchange(copies_, {})) enqueue_part(std::move(copy.part));
 }
 
 // Zeroing a part of a block adds no live data, so nearly full members accept it within the window.
@@ -173,6 +210,7 @@ bool WritePath::can_append(const Part& part) {
 void WritePath::append_waiting_parts() {
   if (owner_ == nullptr) return;
   append_parts(waiting_rewrites_);
+  append_copies();
   if (!has_waiting_writes() || (gate_ && !gate_())) return;
   for (RingBuffer<Part>* queue : get_queues()) append_parts(*queue);
 }
@@ -232,6 +270,10 @@ void WritePath::append_record(Part part, uint32_t block_count, const Buffer& dat
     if (auto content = find_block(header, data, merge.part.get_first_block())) {
       merge.newer_content = std::move(content);
     }
+  }
+  for (Copy& copy : copies_) {
+    copy.is_outdated |= copy.part.get_first_block() < header.first_block + block_count &&
+                        header.first_block < copy.part.get_end_block();
   }
   const Sequence sequence = owner_->append(header, data);
   REMORA_CHECK(sequenced_.empty() || sequenced_.front().sequence + sequenced_.size() == sequence);

@@ -19,6 +19,9 @@ class WritePath {
   void write(const TrackedWrite& write, BlockDevice::Completion done);
   // Writes the block's own content, without consulting the gate.
   void rewrite_block(BlockIndex block, BlockDevice::Completion done);
+  // The same for the blocks of one transfer, with an owner. Fails with kOutdated instead if another
+  // record has written one of them meanwhile, or if the epoch ends. `done` may run at once.
+  void copy_blocks(BlockSet::Interval blocks, BlockDevice::Completion done);
   // Writes wait while `gate` returns false. It runs only while there is an owner, and may be empty.
   void set_gate(Callback<bool()> gate) { gate_ = std::move(gate); }
   // Fails the writes that have no sequence yet with kNotOwner. Does nothing without an owner.
@@ -53,6 +56,7 @@ class WritePath {
     uint64_t request_offset_bytes = 0;
     WriteProgress progress;
     bool is_abandoned = false;
+    bool is_copy = false;
 
     BlockIndex get_first_block() const { return BlockIndex(offset_bytes / kBlockBytes); }
     BlockIndex get_end_block() const {
@@ -72,6 +76,12 @@ class WritePath {
     std::optional<Buffer> newer_content;
   };
 
+  struct Copy {
+    Part part;  // Has no data until its read completes.
+    bool is_outdated = false;
+  };
+
+  void append_copies();
   void enqueue_part(Part part);
   std::array<RingBuffer<Part>*, 3> get_queues() {
     return {&waiting_zeros_, &waiting_partial_zeros_, &waiting_data_};
@@ -98,6 +108,7 @@ class WritePath {
   RingBuffer<Part> waiting_data_;
   RingBuffer<Part> waiting_rewrites_;  // Parts of zero bytes.
   std::list<Merge> merges_;
+  std::list<Copy> copies_;
   RingBuffer<SequencedPart> sequenced_;
   Lifetime owner_lifetime_;
 };

@@ -18,9 +18,21 @@ namespace {
 constexpr int kOutdatedHeartbeatWarningCount = 10;
 constexpr Duration kOwnerSilence = 5s;  // Exceeds two heartbeat intervals of an idle volume.
 
-void append_extent(std::vector<BlockExtent>& extents, uint64_t block_count, bool is_hole) {
+// See ReadQuery::marks_unwritten.
+Buffer append_unwritten_mask(const BlockData& blocks) {
+  uint64_t mask = 0;
+  for (size_t index = 0; index < blocks.versions.size(); ++index) {
+    if (blocks.versions[index] == Sequence()) mask |= uint64_t{1} << index;
+  }
+  Buffer result(blocks.data.size() + sizeof mask);
+  copy_bytes(blocks.data, result.data());
+  copy_bytes(view_struct(mask), result.data() + blocks.data.size());
+  return result;
+}
+
+void append_extent(std::vector<BlockExtent>& extents, uint64_t block_count, uint64_t is_hole) {
   if (block_count == 0) return;
-  if (extents.empty() || (extents.back().is_hole != 0) != is_hole) extents.push_back({0, is_hole});
+  if (extents.empty() || extents.back().is_hole != is_hole) extents.push_back({0, is_hole});
   extents.back().block_count += block_count;
 }
 
@@ -159,7 +171,8 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
       blocks, min_version, ReadPriority::kGuest,
       lifetime_.guard(
           [this, start_time, block = static_cast<uint32_t>(query.first_block.value()),
-           is_one_block = query.block_count == 1, is_shared = record_activity(start_time),
+           is_one_block = query.block_count == 1, marks_unwritten = query.marks_unwritten != 0,
+           is_shared = record_activity(start_time),
            responder = std::move(responder)](IoError error, const BlockData& result) mutable {
             if (error == IoError::kDamaged && is_one_block)
               return report_damaged_version(BlockIndex(block), std::move(responder));
@@ -168,10 +181,12 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
               context_.copy_rate.record_guest_read(start_time);
               context_.read_latency.record_request(start_time, context_.host.loop.get_time());
             }
+            const ReadReply reply{std::ranges::max(result.versions), is_shared};
+            if (marks_unwritten)
+              return responder.reply(
+                  {.body = view_struct(reply), .data = append_unwritten_mask(result).bytes()});
             responder.reply(
-                {.body = view_struct(ReadReply{std::ranges::max(result.versions), is_shared}),
-                 .data = result.data,
-                 .data_buffers = result.buffers});
+                {.body = view_struct(reply), .data = result.data, .data_buffers = result.buffers});
           }));
 }
 
@@ -196,19 +211,20 @@ void Member::read_extents(const ReadQuery& query, Sequence commit_point, rpc::Re
   replica_.list_blocks({query.first_block, std::min(query.first_block + query.block_count,
                                                     get_first_block(covered.end_chunk))},
                        Sequence(1),
-                       [responder = std::move(responder), next_block = query.first_block](
+                       [responder = std::move(responder), next_block = query.first_block,
+                        unwritten_state = query.marks_unwritten != 0 ? BlockExtent::kUnwritten : 1](
                            IoError error, const BlockListing& listing) mutable {
                          if (error != IoError::kNone)
                            return responder.fail(convert_to_status(error));
                          ReadReply reply;
                          std::vector<BlockExtent> extents;
                          for (const BlockRun& run : listing.runs) {
-                           append_extent(extents, run.first_block - next_block, true);
+                           append_extent(extents, run.first_block - next_block, unwritten_state);
                            append_extent(extents, run.block_count, run.is_zero);
                            next_block = run.first_block + run.block_count;
                            reply.max_version = std::max(reply.max_version, run.version);
                          }
-                         append_extent(extents, listing.end_block - next_block, true);
+                         append_extent(extents, listing.end_block - next_block, unwritten_state);
                          responder.reply({view_struct(reply), std::as_bytes(std::span(extents))});
                        });
 }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "replication/protocol/command_deadline.h"
+#include "replication/snapshot/ancestor_cache.h"
 #include "rpc/peer_errors.h"
 
 namespace remora {
@@ -211,6 +212,7 @@ void Owner::adopt_record() {
   const MemberMask removed_members = links_.update(record_);
   stream_.forget_members(removed_members);
   if (reads_) reads_->forget_members(removed_members);
+  if (clone_reader_ && metadata::get_ancestors(record_).empty()) clone_reader_->remove_parent();
   stream_.handle_link_change();
   send_heartbeats();
 }
@@ -226,8 +228,11 @@ void Owner::set_phase(Phase phase) {
                  stream_.get_commit_point());
     reads_.emplace(host_.loop, links_, stream_, lease_, heat_, share_,
                    [this] { heartbeats_.start_round(); });
+    if (const auto& ancestors = metadata::get_ancestors(record_); !ancestors.empty())
+      clone_reader_.emplace(*reads_, ParentLayer(ancestors, make_cache_opener(host_)));
   } else {
     shedder_.disable_shedding();  // Every copy receives the release.
+    clone_reader_.reset();
     reads_.reset();
     membership_.cancel_probe(make_owner_change_error());
   }
@@ -255,6 +260,7 @@ void Owner::handle_release_end(const proto::Successor& successor) {
 void Owner::read(const ReadQuery& query, Completion done) {
   REMORA_CHECK(is_serving());
   record_guest_request();
+  if (clone_reader_) return clone_reader_->read(query, std::move(done));
   reads_->read(query, std::move(done));
 }
 

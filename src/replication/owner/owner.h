@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "replication/owner/clone_reader.h"
 #include "replication/owner/epoch_closer.h"
 #include "replication/owner/heartbeat_barrier.h"
 #include "replication/owner/log_shedder.h"
@@ -63,6 +64,7 @@ class Owner final : public BlockReader,
 
   // Only while serving.
   void read(const ReadQuery& query, Completion done) override;
+  CloneReader& get_clone_reader() { return *clone_reader_; }  // Only while it has ancestors.
   bool can_append(RecordKind kind);
   Sequence append(const RecordHeader& header, Buffer data);
   void set_commit_observer(WriteStream::CommitObserver observer) {
@@ -146,7 +148,8 @@ class Owner final : public BlockReader,
   Heartbeats heartbeats_;
   HeartbeatBarrier heartbeat_barrier_{links_};
   ReadLease lease_;
-  std::optional<ReadRouter> reads_;  // While serving.
+  std::optional<ReadRouter> reads_;          // While serving.
+  std::optional<CloneReader> clone_reader_;  // Uses `reads_`.
   Membership membership_;
   MemberExclusion exclusion_;
   EpochCloser closer_;

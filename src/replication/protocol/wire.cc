@@ -119,7 +119,9 @@ absl::StatusOr<ReadQuery> ReadQuery::decode(Bytes encoded, uint64_t chunk_count)
 }
 
 bool ReadQuery::is_valid_result(Bytes result) const {
-  if (kind == ReadKind::kData) return result.size() == block_count * kBlockBytes;
+  if (kind == ReadKind::kData)
+    return result.size() ==
+           block_count * kBlockBytes + (marks_unwritten != 0 ? sizeof(uint64_t) : 0);
   uint64_t remaining_count = block_count;
   while (const auto extent = consume_struct<BlockExtent>(result)) {
     if (extent->block_count == 0 || extent->block_count > remaining_count) return false;

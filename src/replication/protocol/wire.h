@@ -56,7 +56,7 @@ struct AppendReply {
   uint8_t is_shared = 0;  // Another volume is active on the member's store.
 };
 
-enum class ReadKind : uint64_t {
+enum class ReadKind : uint32_t {
   kData = 1,     // The result is the data of 1 to kMaxTransferBlocks blocks of one chunk.
   kExtents = 2,  // The result is BlockExtents that describe a non-empty prefix of the blocks.
 };
@@ -65,6 +65,9 @@ struct ReadQuery {
   BlockIndex first_block;
   uint64_t block_count = 0;
   ReadKind kind = ReadKind::kData;
+  // If nonzero, the result tells unwritten blocks from zeroed ones, as a clone needs. Data is then
+  // followed by a uint64_t whose bit i is set if block i is unwritten.
+  uint32_t marks_unwritten = 0;
 
   static absl::StatusOr<ReadQuery> decode(Bytes encoded, uint64_t chunk_count);
   bool is_valid_result(Bytes result) const;
@@ -83,6 +86,8 @@ struct ReadReply {
 };
 
 struct BlockExtent {
+  static constexpr uint64_t kUnwritten = 2;  // A value of `is_hole`; see ReadQuery.
+
   uint64_t block_count = 0;
   uint64_t is_hole = 0;
 };

@@ -54,6 +54,12 @@ void keep_newer_snapshots(const proto::VolumeRecord& source, proto::VolumeRecord
   record.set_snapshot_stamp(source.snapshot_stamp());
 }
 
+// A flatten is never undone, and the parent may be gone.
+void keep_flatten_end(const proto::VolumeRecord& older, proto::VolumeRecord& merged) {
+  if (older.lineage().has_flattened_sequence() && !merged.lineage().has_flattened_sequence())
+    *merged.mutable_lineage() = older.lineage();
+}
+
 SnapshotSet make_snapshot_set(const proto::VolumeRecord& record) {
   std::vector<Sequence> sequences;
   for (const proto::Snapshot& snapshot : record.snapshots())
@@ -138,7 +144,10 @@ proto::VersionedRecord merge_records(const proto::VersionedRecord& stored,
   if (older.direct_successor().reserved_epoch() > merged.record().opened_epoch()) {
     *merged.mutable_direct_successor() = older.direct_successor();
   }
-  if (merged.has_record()) keep_newer_snapshots(older.record(), *merged.mutable_record());
+  if (merged.has_record()) {
+    keep_newer_snapshots(older.record(), *merged.mutable_record());
+    keep_flatten_end(older.record(), *merged.mutable_record());
+  }
   keep_latest_claim(older.record(), merged);
   keep_latest_claim(older.claim(), merged);
   merged.set_commit_epoch(stored.commit_epoch());

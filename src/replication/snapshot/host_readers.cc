@@ -1,6 +1,7 @@
 #include "replication/snapshot/host_readers.h"
 
 #include "metadata/volume_records.h"
+#include "replication/snapshot/ancestor_cache.h"
 
 namespace remora {
 
@@ -22,7 +23,9 @@ std::unique_ptr<MemberSnapshotReader> open_member_reader(const HostContext& host
 std::unique_ptr<SnapshotReader> open_content_reader(const HostContext& host,
                                                     const proto::VolumeRecord& record,
                                                     const proto::Snapshot& snapshot) {
-  return open_member_reader(host, record, snapshot);
+  return add_ancestors(open_member_reader(host, record, snapshot),
+                       metadata::get_ancestors(record, snapshot.sequence()),
+                       make_cache_opener(host));
 }
 
 }  // namespace remora

@@ -19,6 +19,8 @@ uint64_t get_data_bytes(const Message& request) {
   return request.kind() == Message::KIND_DATA ? request.block_count() * kBlockBytes : 0;
 }
 
+}  // namespace
+
 absl::StatusOr<BlockListing> decode_listing(const Message& request,
                                             const proto::ReadSnapshotResponse& response,
                                             Bytes data) {
@@ -38,8 +40,6 @@ absl::StatusOr<BlockListing> decode_listing(const Message& request,
   }
   return listing;
 }
-
-}  // namespace
 
 MemberSnapshotReader::MemberSnapshotReader(EventLoop& loop, rpc::HostChannels& channels,
                                            std::string local_host, const proto::Snapshot& snapshot,

@@ -10,6 +10,11 @@
 
 namespace remora {
 
+// Fails unless `response` and `data` answer `request`.
+absl::StatusOr<BlockListing> decode_listing(const proto::ReadSnapshotRequest& request,
+                                            const proto::ReadSnapshotResponse& response,
+                                            Bytes data);
+
 // Reads a snapshot from its volume's members, on any host and without an owner. Prefers a member on
 // `local_host`, and otherwise the one with the fewest requests. Thread ownership: `loop`.
 class MemberSnapshotReader final : public SnapshotReader {

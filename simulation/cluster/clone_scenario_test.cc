@@ -1,0 +1,176 @@
+// Scripted races and faults around clones. The checkers report most failures.
+#include "metadata/clones.h"
+#include "metadata/keys.h"
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class CloneScenarioTest : public IdleClusterFixture {
+ protected:
+  SnapshotClient& get_client() { return simulation->get_snapshot_client(); }
+  bool wait_for_client() {
+    return cluster->run_until([&] { return get_client().get_pending_count() == 0; }, 20s) &&
+           get_client().get_last_status().ok();
+  }
+  proto::Snapshot create_snapshot(MonitoredVolume& source) {
+    get_client().create_snapshots({&source});
+    EXPECT_TRUE(wait_for_client());
+    return *source.record.snapshots().rbegin();
+  }
+  // Makes `volume` a clone of the written volume, which becomes `parent`.
+  void start_clone() {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+    parent = volume;
+    for (const SectorRange& window : parent->data.get_windows())
+      cluster->find_guest(*parent)->schedule_request(RequestKind::kWrite, window);
+    ASSERT_TRUE(simulation->run_for(1s));
+    snapshot = create_snapshot(*parent);
+    ASSERT_TRUE(run_command(Command::kDetach, *owner));
+    const std::string name = get_client().create_clone(*parent, snapshot);
+    ASSERT_TRUE(wait_for_client());
+    volume = &cluster->monitor.get_volume(name);
+    ASSERT_TRUE(run_command(Command::kAttach, *first_peer));
+  }
+  bool wait_for_flatten() {
+    return cluster->run_until(
+        [&] {
+          const proto::Lineage& lineage = volume->record.lineage();
+          return lineage.has_flattened_sequence() && !lineage.is_flattening();
+        },
+        20s);
+  }
+
+  MonitoredVolume* parent = nullptr;
+  proto::Snapshot snapshot;
+};
+
+TEST_P(CloneScenarioTest, OneOfARacingCloneAndDeletionSucceeds) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  int clone_count = 0;
+  int deletion_count = 0;
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    snapshot = create_snapshot(*volume);
+    get_client().delete_snapshot(*volume, snapshot);
+    ASSERT_TRUE(simulation->run_for(attempt * 30us));
+    const std::string name = get_client().create_clone(*volume, snapshot);
+    wait_for_client();
+    ASSERT_TRUE(simulation->run_for(10ms));
+    if (cluster->monitor.list_live_volumes().size() == 1) {
+      ++deletion_count;
+    } else {
+      ++clone_count;
+      simulation->get_operator().send_command(Command::kDelete, cluster->monitor.get_volume(name),
+                                              "");
+      ASSERT_TRUE(simulation->run_for(1s));
+      get_client().delete_snapshot(*volume, snapshot);
+      ASSERT_TRUE(wait_for_client());
+    }
+    ASSERT_TRUE(volume->record.snapshots().empty());
+  }
+  EXPECT_GT(clone_count, 0);
+  EXPECT_GT(deletion_count, 0);
+}
+
+TEST_P(CloneScenarioTest, CloneRacesWithTheDeletionsOfItsSiblingAndItsParent) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  const auto delete_clones = [&] {
+    for (MonitoredVolume* other : cluster->monitor.list_live_volumes()) {
+      if (other != volume) simulation->get_operator().send_command(Command::kDelete, *other, "");
+    }
+  };
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    if (volume->record.snapshots().empty()) snapshot = create_snapshot(*volume);
+    get_client().create_clone(*volume, snapshot);
+    ASSERT_TRUE(wait_for_client());
+    get_client().create_clone(*volume, snapshot);
+    get_client().delete_snapshot(*volume, snapshot);
+    ASSERT_TRUE(simulation->run_for(attempt * 30us));
+    delete_clones();
+    wait_for_client();
+    delete_clones();
+    ASSERT_TRUE(simulation->run_for(200ms));
+  }
+}
+
+TEST_P(CloneScenarioTest, ParentStaysProtectedAfterTheLossOfEtcdAndTwoHosts) {
+  ASSERT_NO_FATAL_FAILURE(start_clone());
+  for (Host* host : {owner, second_peer}) {
+    host->get_device().mark_damaged();
+    host->lose_host();
+  }
+  restore_backup({});
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  ASSERT_TRUE(simulation->check_recovery());
+  get_client().delete_snapshot(*parent, snapshot);
+  EXPECT_FALSE(wait_for_client());
+  EXPECT_TRUE(absl::IsFailedPrecondition(get_client().get_last_status()));
+}
+
+// No daemon sees etcd's revision decrease.
+TEST_P(CloneScenarioTest, ParentStaysProtectedAfterAnUnnoticedRollback) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  snapshot = create_snapshot(*volume);
+  KeyValueService& etcd = cluster->environment.etcd;
+  const KeyValue entry = etcd.read(metadata::get_volume_key(VolumeId(volume->record.id())));
+  owner->get_key_values().set_reachable(false);
+  get_client().create_clone(*volume, snapshot);
+  ASSERT_TRUE(wait_for_client());
+  KeyValueService::Backup backup = etcd.take_backup();
+  *std::ranges::find(backup.entries, entry.key, &KeyValue::key) = entry;
+  std::erase_if(backup.entries, [&](const KeyValue& other) {
+    return other.key.starts_with(metadata::get_clone_prefix(volume->record.id(), snapshot.id()));
+  });
+  stop_placement();
+  cluster->monitor.ignore_outdated_records();
+  restore_backup(backup);
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_FALSE(cluster->monitor.is_metadata_frozen());
+  get_client().delete_snapshot(*volume, snapshot);
+  EXPECT_FALSE(wait_for_client());
+  EXPECT_TRUE(cluster->monitor.is_metadata_frozen());
+}
+
+TEST_P(CloneScenarioTest, FlattenKeepsConcurrentWritesAndFreesTheParent) {
+  ASSERT_NO_FATAL_FAILURE(start_clone());
+  get_client().flatten_volume(*volume);
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.lineage().is_flattening(); }, 5s));
+  for (const SectorRange& window : volume->data.get_windows()) {
+    for (uint64_t begin = window.begin; begin + kSectorsPerBlock <= window.end;
+         begin += 3 * kSectorsPerBlock) {
+      cluster->find_guest(*volume)->schedule_request(RequestKind::kWrite,
+                                                     {begin, begin + kSectorsPerBlock});
+      ASSERT_TRUE(simulation->run_for(100us));
+    }
+  }
+  ASSERT_TRUE(wait_for_flatten());
+  get_client().delete_snapshot(*parent, snapshot);
+  EXPECT_TRUE(wait_for_client());
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(CloneScenarioTest, SnapshotFromBeforeAFlattenProtectsTheParent) {
+  ASSERT_NO_FATAL_FAILURE(start_clone());
+  create_snapshot(*volume);
+  get_client().flatten_volume(*volume);
+  ASSERT_TRUE(wait_for_flatten());
+  get_client().delete_snapshot(*parent, snapshot);
+  EXPECT_FALSE(wait_for_client());
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(CloneScenarioTest, FlattenContinuesAfterACrashOfTheOwner) {
+  ASSERT_NO_FATAL_FAILURE(start_clone());
+  get_client().flatten_volume(*volume);
+  ASSERT_TRUE(
+      cluster->run_until([&] { return volume->durability.get_commit_point() != Sequence(); }, 5s));
+  first_peer->get_process().crash(CrashKind::kPowerLoss);
+  check_recovery_after_healing();
+  EXPECT_TRUE(wait_for_flatten());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CloneScenarioTest, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace remora::sim

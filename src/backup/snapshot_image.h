@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+
+#include "backup/image_reader.h"
+#include "backup/image_writer.h"
+#include "base/chunk_bitmap.h"
+#include "proto/backup.pb.h"
+#include "replication/snapshot/layered_reader.h"
+#include "rpc/host_channels.h"
+
+namespace remora::backup {
+
+// What blocking reads of a cluster's snapshots need.
+class SnapshotAccess {
+ public:
+  virtual ~SnapshotAccess() = default;
+  virtual EventLoop& get_loop() = 0;
+  virtual Network& get_network() = 0;
+  // Runs the loop until stop_loop(). An error cancels the read.
+  virtual absl::Status run_loop() = 0;
+  virtual void stop_loop() = 0;
+  virtual absl::StatusOr<proto::VolumeSources> find_sources(const std::string& volume_name) = 0;
+};
+
+// The content of a snapshot, read from the members of its volume and of its ancestors. Blocks.
+class SnapshotImage final : public ImageReader {
+ public:
+  // The first of `layers` is the snapshot, and the others are its ancestors.
+  SnapshotImage(SnapshotAccess& access, const metadata::Ancestors& layers);
+
+  BlockSet get_all_blocks() const { return {{}, end_block_}; }
+  // Writes those of `blocks` that were written or zeroed after `since`, in ascending order.
+  absl::Status copy_blocks(BlockSet blocks, Sequence since, ImageWriter& image) const;
+  absl::Status read_blocks(const BlockSet& blocks, BlockVisitor visit) const override;
+  absl::Status add_data_chunks(ChunkBitmap& chunks) const;
+
+ private:
+  struct Request {
+    BlockSet::Interval blocks;
+    std::optional<IoError> result;
+    BlockListing listing;
+    std::string data;
+  };
+  using RequestPointer = std::shared_ptr<Request>;
+
+  std::unique_ptr<SnapshotReader> open_layer(const proto::Ancestor& layer);
+  SnapshotReader::Completion make_completion(RequestPointer request) const;
+  // Visits ascending runs, each of zeros or of the data of one read.
+  absl::Status list_transfers(BlockSet blocks, Sequence since,
+                              absl::FunctionRef<absl::Status(const BlockRun&)> visit) const;
+  RequestPointer start_read(BlockSet::Interval blocks) const;
+  absl::Status wait_for_request(const Request& request) const;
+  absl::Status write_result(const Request& request, ImageWriter& image) const;
+
+  SnapshotAccess& access_;
+  const std::string name_;
+  const BlockIndex end_block_;
+  std::map<std::string, std::string> addresses_;  // By host.
+  rpc::HostChannels channels_;
+  std::unique_ptr<SnapshotReader> reader_;
+};
+
+}  // namespace remora::backup
