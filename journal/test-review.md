@@ -89,3 +89,16 @@ W40's passes, because a domain's start now cancels the earlier preparation.
 
 `ReservedHeapOfAThreadDoesNotGrow` failed after other tests, whose heaps its thread could reuse. It now runs in a new process.
 `CallTimesOutWhileEtcdIsPaused` assumed that SIGSTOP acts within 100 ms, and now waits for the stop. Its one failure was not reproduced.
+
+## Tests that release 0.5.0 removed
+
+A comparison of test names with fafb015, for the nine files that lost most lines, matched each removed test with the commit that replaced its design.
+It did not compare their assertions line by line.
+
+| Removed | Replaced by |
+|---|---|
+| The OpenSSL provider's three tests | `DeliversNothingOfARecordWithAnyChangedBit` and `BothCiphersAgreeForEveryRecordSize` |
+| `erase_check_test.cc` | The `Erasure...` tests of `copy_destruction_test.cc` |
+| Expected failures of N2, L13 and G62 | Passing tests of their fixes, and of the reuse of retained replicas |
+| Recovery proofs that counted hosts | Proofs by witnesses |
+| `MovesBlocksWithoutReadingTheirPages` | Nothing with the same bound. The page log's test bounds the cost of each change. |
