@@ -74,13 +74,11 @@ TEST_P(SnapshotScenarioTest, LaterSwapOfARolledBackRecordKeepsTheStoredSnapshots
 }
 
 TEST_P(SnapshotScenarioTest, TakeoverFromARecordWithoutASnapshotIsRefused) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
-  ASSERT_TRUE(run_command(Command::kDetach, *owner));
-  const KeyValue entry = read_record_entry();
-  ASSERT_TRUE(create_snapshot());
-  roll_back_record(entry);
+  ASSERT_NO_FATAL_FAILURE(roll_back_snapshot_that_the_owner_missed());
+  owner->get_process().crash();
+  owner->start_daemon();
   ASSERT_TRUE(simulation->run_for(5s));
-  EXPECT_FALSE(run_command(Command::kAttach, *owner));
+  ASSERT_GT(cluster->monitor.read_record(*volume).epoch(), volume->record.epoch());
   EXPECT_FALSE(write_block(*owner));
   expect_snapshot_after_recovery();
 }
@@ -93,7 +91,11 @@ TEST_P(SnapshotScenarioTest, SnapshotSurvivesTheLossOfEtcdAndTwoHosts) {
     host->lose_host();
   }
   restore_backup({});
-  expect_snapshot_after_recovery();
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  EXPECT_EQ(volume->record.snapshots_size(), 1);
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_TRUE(run_command(Command::kForcedAttach, *second_peer));
+  EXPECT_TRUE(simulation->check_recovery());
 }
 
 TEST_P(SnapshotScenarioTest, MemberThatMissedTheRecordRetainsTheSnapshot) {
