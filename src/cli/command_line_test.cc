@@ -69,7 +69,7 @@ TEST(CommandLineTest, EmptyPathDoesNotSelectTheDefault) {
 
 TEST(CommandLineTest, UsageErrorsNameTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
-      {"", "expected a command: volume, host, "},
+      {"", "expected a command: volume, snapshot, host, "},
       {"volume", "expected a command: create, list"},
       {"volume rename a", "unexpected argument 'rename'; expected a command: create"},
       {"volume create a", "--size is required\nRun `remora volume create --help`"},

@@ -136,10 +136,11 @@ void add_snapshots(const proto::VolumeRecord& record, const Inspections& inspect
                           : covered_through > source->report().covered_through())
       source = &inspection;
   }
-  google::protobuf::Map<uint64_t, uint64_t> retained_bytes;
+  std::map<uint64_t, uint64_t> retained_bytes;  // By sequence.
   if (source != nullptr) {
     status.set_retained_bytes(source->retained_bytes());
-    retained_bytes = source->snapshot_retained_bytes();
+    for (const auto& part : source->retained_parts())
+      retained_bytes[part.snapshot()] = part.size_bytes();
   }
   for (const proto::Snapshot& snapshot : record.snapshots()) {
     proto::SnapshotStatus& entry = *status.add_snapshots() = describe_snapshot(record, snapshot);

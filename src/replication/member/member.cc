@@ -382,8 +382,11 @@ void Member::handle_inspect(rpc::Responder responder) {
   response.set_has_live_owner(context_.host.loop.get_time() < last_heartbeat_time_ + kOwnerSilence);
   response.set_live_bytes(replica_.estimate_live_bytes());
   response.set_retained_bytes(replica_.estimate_retained_bytes());
-  for (const auto& [snapshot, size_bytes] : replica_.estimate_snapshot_bytes())
-    (*response.mutable_snapshot_retained_bytes())[snapshot.value()] = size_bytes;
+  for (const auto& [snapshot, size_bytes] : replica_.estimate_snapshot_bytes()) {
+    proto::InspectReplicaResponse::RetainedPart& part = *response.add_retained_parts();
+    part.set_snapshot(snapshot.value());
+    part.set_size_bytes(size_bytes);
+  }
   response.set_filled_bytes(fill_target_.get_totals().byte_count);
   response.set_filled_chunk_count(fill_target_.get_totals().chunk_count);
   const proto::VersionedRecord stored = load_record(replica_);
