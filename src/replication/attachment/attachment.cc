@@ -76,7 +76,9 @@ void Attachment::start_takeover(const metadata::VersionedVolume& volume, const C
 void Attachment::start_preparation(const proto::VolumeRecord& record,
                                    const proto::HostMigrationRequest& command, StoreId store_id) {
   PreparationCommand event{record, command, std::nullopt};
+  probed_record_ = record;
   if (store_id != StoreId()) {
+    adds_local_member_ = true;
     proto::Member& member = event.local_member.emplace();
     member.set_replica_id(host_.loop.draw_random() | 1);
     member.set_host(host_.host_name);
@@ -88,6 +90,7 @@ void Attachment::start_preparation(const proto::VolumeRecord& record,
 }
 
 void Attachment::start_direct_handover(const proto::HostMigrationRequest& command) {
+  probed_record_ = command.record();
   dispatch_event(DirectHandoverCommand{command});
 }
 
@@ -96,6 +99,7 @@ void Attachment::request_handover(const proto::HostMigrationRequest& command) {
 }
 
 void Attachment::reconcile(const metadata::VersionedVolume& volume) {
+  probed_record_ = volume.record;
   dispatch_event(RecordRead{volume});
   if (owner_) owner_->adopt_snapshots(volume);
 }
@@ -182,6 +186,7 @@ void Attachment::dispatch_event(const AttachmentEvent& event) {
 void Attachment::execute_effect(EnterState effect) {
   state_lifetime_.reset();
   state_timer_.cancel();
+  member_probe_.reset();
   queue_.set_owner(nullptr);
   forwarding_reader_.reset();
   if (effect.state != AttachmentState::kSwitching) source_channel_.reset();
@@ -203,7 +208,21 @@ void Attachment::execute_effect(ScheduleRestorationEnd) {
   restoration_timer_.start(Duration::zero(), [this] { dispatch_event(RestorationEnded{}); });
 }
 
+void Attachment::probe_members(StatusCallback done) {
+  using enum MemberProbe::Goal;
+  member_probe_.emplace(host_, probed_record_,
+                        adds_local_member_ ? kCommitWithLocalMember : kCommit, std::move(done));
+}
+
 void Attachment::execute_effect(const SendPreparation& effect) {
+  if (effect.request.is_renewal() || effect.request.successor().is_abort())
+    return send_preparation(effect);
+  probe_members([this, effect](const absl::Status& status) {
+    status.ok() ? send_preparation(effect) : dispatch_event(PreparationAnswered{status});
+  });
+}
+
+void Attachment::send_preparation(const SendPreparation& effect) {
   host_.call_through_control(get_source_host(), rpc::kPrepareHandover, effect.request,
                              effect.timeout, state_lifetime_.guard([this](const auto& response) {
                                dispatch_event(PreparationAnswered{response});
@@ -226,6 +245,16 @@ void Attachment::execute_effect(ForwardReads) {
 }
 
 void Attachment::execute_effect(const SendRelease& effect) {
+  if (effect.is_retry) return send_release(effect);
+  probe_members([this, effect](const absl::Status& status) {
+    const bool is_source_reachable = member_probe_->has_reached(get_source_host());
+    member_probe_.reset();
+    if (status.ok()) return send_release(effect);
+    dispatch_event(MembersUnreachable{status, is_source_reachable});
+  });
+}
+
+void Attachment::send_release(const SendRelease& effect) {
   auto done = state_lifetime_.guard(
       [this](const auto& response) { dispatch_event(ReleaseAnswered{response}); });
   if (source_channel_ && !effect.is_retry)
@@ -235,6 +264,8 @@ void Attachment::execute_effect(const SendRelease& effect) {
 }
 
 void Attachment::execute_effect(DiscardRelease) {
+  if (member_probe_)
+    return dispatch_event(ReleaseAnswered{absl::CancelledError("the guest has disconnected")});
   if (source_channel_) std::exchange(source_channel_, {})->discard_undelivered_requests();
 }
 

@@ -133,6 +133,9 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   }
   void handle_disconnection();
   void create_owner(const metadata::VersionedVolume& volume);
+  void probe_members(StatusCallback done);
+  void send_preparation(const attachment_effect::SendPreparation& effect);
+  void send_release(const attachment_effect::SendRelease& effect);
   void dispatch_event(const AttachmentEvent& event);
   void execute_effect(attachment_effect::EnterState effect);
   void execute_effect(attachment_effect::StartTimer effect);
@@ -162,6 +165,9 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   ResumeQuery resume_query_;
   Callback<void()> on_restart_state_change_ = [] {};
 
+  proto::VolumeRecord probed_record_;  // The last one that it has seen.
+  bool adds_local_member_ = false;     // Its preparation does, which `probed_record_` may lack.
+  std::optional<MemberProbe> member_probe_;
   // Connected in advance, which keeps the TLS handshakes out of the pause.
   std::vector<std::shared_ptr<rpc::Channel>> member_channels_;
   std::shared_ptr<rpc::Channel> source_channel_;

@@ -57,6 +57,11 @@ struct RestorationEnded {};
 struct PreparationAnswered {
   const absl::StatusOr<proto::PrepareHandoverResponse>& response;
 };
+// No release was requested, because this host could not commit.
+struct MembersUnreachable {
+  absl::Status status;
+  bool is_source_reachable;
+};
 struct ReleaseAnswered {
   const absl::StatusOr<proto::ReleaseResponse>& response;
 };
@@ -77,8 +82,8 @@ struct EpochFailed {
 using Event = std::variant<TakeoverCommand, PreparationCommand, HandoverCommand,
                            DirectHandoverCommand, RecordRead, VolumeDeleted, GuestEvent, GuestWrote,
                            DomainResumed, ClientDisconnected, RestorationEnded, PreparationAnswered,
-                           ReleaseAnswered, SourceReleased, SuccessorProbed, ServingStarted,
-                           EpochReleased, EpochFailed, AttachmentTimeout>;
+                           MembersUnreachable, ReleaseAnswered, SourceReleased, SuccessorProbed,
+                           ServingStarted, EpochReleased, EpochFailed, AttachmentTimeout>;
 
 }  // namespace attachment_event
 
@@ -96,6 +101,7 @@ struct StartTimer {
 struct RequestRecord {};
 struct ScheduleDisconnectionCheck {};
 struct ScheduleRestorationEnd {};
+// A new migration first needs a MemberProbe, whose failure is the answer.
 struct SendPreparation {
   proto::PrepareHandoverRequest request;
   Duration timeout;
@@ -104,6 +110,7 @@ struct ConnectMembers {
   const proto::VolumeRecord& record;
 };
 struct ForwardReads {};
+// The first attempt needs a MemberProbe, whose failure causes MembersUnreachable.
 struct SendRelease {
   proto::ReleaseRequest request;
   Duration timeout;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "replication/owner/epoch_closer.h"
+#include "replication/owner/member_probe.h"
 #include "replication/owner/read_lease.h"
 #include "replication/protocol/command_deadline.h"
 #include "rpc/peer_errors.h"
@@ -332,6 +333,8 @@ void AttachmentMachine::apply_event(const EpochFailed& event) {
   enter_state(Resolving{});
   // The command has changed nothing, so its client may repeat it.
   if (!has_claimed && absl::IsAborted(event.status)) add_effect(NotifyServingWaiters{event.status});
+  if (has_reason(event.status, kMembersUnreachable) && !incoming_.may_claim)
+    fail_handover_command(event.status);
   last_failure_ = event.status;
   start_timer(AttachmentTimeout::kRecordRetry, 1ms);
 }
@@ -482,6 +485,20 @@ void AttachmentMachine::send_release(bool is_retry) {
     *request.mutable_deadline() = *incoming_.source_deadline;
   }
   add_effect(SendRelease{std::move(request), kReleaseTimeout, is_retry});
+}
+
+void AttachmentMachine::fail_handover_command(const absl::Status& status) {
+  incoming_.command_deadline = Instant::min();
+  incoming_.has_source_failed = false;
+  add_effect(NotifyServingWaiters{status});
+}
+
+// A silent source may be dead, and a takeover needs fewer members than a commit.
+void AttachmentMachine::apply_event(const MembersUnreachable& event) {
+  const bool is_source_healthy = event.is_source_reachable && is_in_state<Switching>();
+  handle_release_failure(event.status);
+  // The owner honours a prepared abort until its deadline.
+  if (is_source_healthy && !incoming_.successor.is_abort()) fail_handover_command(event.status);
 }
 
 void AttachmentMachine::apply_event(const ReleaseAnswered& event) {

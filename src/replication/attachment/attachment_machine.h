@@ -107,6 +107,7 @@ class AttachmentMachine {
   void apply_event(attachment_event::ClientDisconnected event);
   void apply_event(attachment_event::RestorationEnded event);
   void apply_event(const attachment_event::PreparationAnswered& event);
+  void apply_event(const attachment_event::MembersUnreachable& event);
   void apply_event(const attachment_event::ReleaseAnswered& event);
   void apply_event(attachment_event::SourceReleased event);
   void apply_event(attachment_event::SuccessorProbed event);
@@ -139,6 +140,7 @@ class AttachmentMachine {
   void send_preparation(const proto::VolumeRecord& record, proto::PrepareHandoverRequest request);
   void start_handover();
   void send_release(bool is_retry);
+  void fail_handover_command(const absl::Status& status);
   void handle_release_failure(const absl::Status& status);
   void handle_source_failure(absl::Status status);
 

@@ -16,7 +16,6 @@ namespace {
 
 // One such heartbeat is normal: a booting store reads the record while a seal is in flight.
 constexpr int kOutdatedHeartbeatWarningCount = 10;
-constexpr Duration kOwnerSilence = 5s;  // Exceeds two heartbeat intervals of an idle volume.
 
 // See ReadQuery::marks_unwritten.
 Buffer append_unwritten_mask(const BlockData& blocks) {

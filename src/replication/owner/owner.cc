@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "replication/protocol/command_deadline.h"
+#include "replication/record/ownership_state.h"
 #include "replication/snapshot/ancestor_cache.h"
 #include "rpc/peer_errors.h"
 
@@ -57,7 +58,17 @@ Owner::Owner(HostContext& host, proto::Attachment attachment, metadata::Versione
       heartbeat_timer_(host.loop),
       lease_expiry_timer_(host.loop) {}
 
+// An internal attachment either has checked the owner already, or exists to displace it.
 void Owner::start_takeover(const Claim& claim, const CommandContext& command) {
+  const bool replaces_guest = has_guest(record_) && record_.attachment().id() != attachment_.id() &&
+                              claim.kind != ClaimKind::kAttach && !attachment_.is_internal();
+  if (!replaces_guest || record_.has_missing_proof()) return submit_claim(claim, command);
+  claim_gate_.emplace(host_, record_, [=, this](const absl::Status& status) {
+    status.ok() ? submit_claim(claim, command) : end_epoch(status);
+  });
+}
+
+void Owner::submit_claim(const Claim& claim, const CommandContext& command) {
   writer_.submit_command_change(
       command,
       [this, claim](proto::VolumeRecord& record) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "replication/owner/claim_gate.h"
 #include "replication/owner/clone_reader.h"
 #include "replication/owner/epoch_closer.h"
 #include "replication/owner/heartbeat_barrier.h"
@@ -118,6 +119,7 @@ class Owner final : public BlockReader,
   void abandon_members(const proto::ChangeMembersRequest& request);
   void handle_record_change();
   void adopt_record();
+  void submit_claim(const Claim& claim, const CommandContext& command);
   void start_seal();
   void record_end_if_finished();
   void open_epoch();
@@ -154,6 +156,7 @@ class Owner final : public BlockReader,
   MemberExclusion exclusion_;
   EpochCloser closer_;
   StreamCutter cutter_{host_.loop, writer_, links_, stream_, heartbeats_};
+  std::optional<ClaimGate> claim_gate_;
   std::optional<Takeover> takeover_;
 
   int idle_round_count_ = 0;

@@ -67,5 +67,8 @@ struct HostContext {
 
 // How long a state machine waits before it repeats a failed request to etcd or to a peer.
 inline constexpr Duration kRetryDelay = 100ms;
+// A member considers its owner alive for this long. Exceeds two heartbeat intervals of an idle
+// volume.
+inline constexpr Duration kOwnerSilence = 5s;
 
 }  // namespace remora

@@ -8,8 +8,18 @@
 namespace remora {
 namespace {
 
-// Two members in the stores of one host count once.
-int count_hosts(const proto::VolumeRecord& record, MemberPredicate predicate) {
+int count_witness_hosts(const proto::VolumeRecord& record) {
+  return count_member_hosts(record, &proto::Member::is_witness);
+}
+
+void mark_unannounced(proto::VolumeRecord& record, proto::Member& member) {
+  member.set_is_unannounced(true);
+  record.set_membership_version(record.membership_version() + 1);
+}
+
+}  // namespace
+
+int count_member_hosts(const proto::VolumeRecord& record, MemberPredicate predicate) {
   const auto& members = record.members();
   int host_count = 0;
   for (auto member = members.begin(); member != members.end(); ++member) {
@@ -21,23 +31,12 @@ int count_hosts(const proto::VolumeRecord& record, MemberPredicate predicate) {
   return host_count;
 }
 
-int count_witness_hosts(const proto::VolumeRecord& record) {
-  return count_hosts(record, &proto::Member::is_witness);
-}
-
-void mark_unannounced(proto::VolumeRecord& record, proto::Member& member) {
-  member.set_is_unannounced(true);
-  record.set_membership_version(record.membership_version() + 1);
-}
-
-}  // namespace
-
 bool is_possible_witness(const proto::VolumeRecord& record, const proto::Member& member) {
   return member.is_witness() || !member.is_excluded() || record.witness_quorum() == 0;
 }
 
 bool is_record_proven(const proto::VolumeRecord& record, MemberPredicate is_seen) {
-  const int unseen_host_count = count_hosts(record, [&](const proto::Member& member) {
+  const int unseen_host_count = count_member_hosts(record, [&](const proto::Member& member) {
     return is_possible_witness(record, member) && !is_seen(member);
   });
   return std::cmp_less(unseen_host_count,
@@ -54,7 +53,7 @@ bool is_surplus_witness(const proto::VolumeRecord& record, const proto::Member& 
   const auto is_remaining = [&](const proto::Member& other) {
     return other.is_witness() && (!other.is_excluded() || other.replica_id() > member.replica_id());
   };
-  return count_hosts(record, is_remaining) >= kWitnessHostCount ||
+  return count_member_hosts(record, is_remaining) >= kWitnessHostCount ||
          std::ranges::any_of(record.members(), [&](const proto::Member& other) {
            return other.host() == member.host() && is_remaining(other);
          });

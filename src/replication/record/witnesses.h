@@ -17,6 +17,9 @@ inline constexpr int kWitnessHostCount = 5;
 
 using MemberPredicate = absl::FunctionRef<bool(const proto::Member&)>;
 
+// Two members in the stores of one host count once.
+int count_member_hosts(const proto::VolumeRecord& record, MemberPredicate predicate);
+
 // True if `member` may be in the quorum that stores the next change after `record`.
 bool is_possible_witness(const proto::VolumeRecord& record, const proto::Member& member);
 

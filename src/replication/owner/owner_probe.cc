@@ -1,4 +1,4 @@
-#include "node/owner_probe.h"
+#include "replication/owner/owner_probe.h"
 
 #include <set>
 

@@ -1,0 +1,75 @@
+#include "replication/owner/member_probe.h"
+
+#include <fmt/format.h>
+
+#include "replication/record/witnesses.h"
+
+namespace remora {
+namespace {
+
+// A member that refuses the connection may be in a planned restart.
+constexpr Duration kProbeRetryDelay = 20ms;
+
+}  // namespace
+
+MemberProbe::MemberProbe(HostContext& host, proto::VolumeRecord record, Goal goal,
+                         StatusCallback done)
+    : host_(host), record_(std::move(record)), goal_(goal), done_(std::move(done)) {
+  if (goal == Goal::kCommitWithLocalMember) reached_hosts_.insert(host.host_name);
+  timeout_timer_.start(kTimeout, [this] { finish_probe(make_timeout_error()); });
+  for (int index = 0; index < record_.members_size(); ++index) call_member(index);
+}
+
+void MemberProbe::call_member(int index) {
+  const auto handle_reply = [this, index](const absl::Status& status, rpc::Payload) {
+    if (status.ok()) {
+      reached_hosts_.insert(record_.members(index).host());
+      if (is_goal_met()) finish_probe(absl::OkStatus());
+      return;
+    }
+    failed_indexes_.push_back(index);
+    if (retry_timer_.is_running()) return;
+    retry_timer_.start(kProbeRetryDelay, [this] {
+      for (const int failed_index : std::exchange(failed_indexes_, {})) call_member(failed_index);
+    });
+  };
+  host_.share_channel(record_.members(index))
+      ->call_raw({.id = rpc::kKeepaliveMethodId, .name = "probe member"}, {}, kTimeout,
+                 lifetime_.guard(handle_reply));
+}
+
+bool MemberProbe::is_goal_met() const {
+  std::set<std::string_view> witness_hosts;
+  bool has_full_member = false;
+  for (const proto::Member& member : record_.members()) {
+    if (!has_reached(member.host())) continue;
+    has_full_member |= member.role() == proto::ROLE_FULL;
+    if (member.is_witness()) witness_hosts.insert(member.host());
+  }
+  if (!has_full_member) return false;
+  if (goal_ != Goal::kSeal) return std::ssize(reached_hosts_) >= kCopyCount;
+  const int silent_host_count = count_member_hosts(record_, [this](const proto::Member& member) {
+    return is_possible_witness(record_, member) && !has_reached(member.host());
+  });
+  return silent_host_count < kCopyCount && witness_hosts.size() >= record_.witness_quorum();
+}
+
+absl::Status MemberProbe::make_timeout_error() const {
+  std::set<std::string_view> silent_hosts;
+  for (const proto::Member& member : record_.members()) {
+    if (!has_reached(member.host())) silent_hosts.insert(member.host());
+  }
+  return make_typed_error(
+      absl::StatusCode::kFailedPrecondition, kMembersUnreachable,
+      fmt::format("host {} cannot serve volume {}, because it cannot reach the members on {}",
+                  host_.host_name, record_.name(), fmt::join(silent_hosts, ", ")));
+}
+
+void MemberProbe::finish_probe(const absl::Status& status) {
+  lifetime_.reset();
+  retry_timer_.cancel();
+  timeout_timer_.cancel();
+  std::exchange(done_, {})(status);
+}
+
+}  // namespace remora
