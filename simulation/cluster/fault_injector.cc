@@ -13,6 +13,9 @@ constexpr std::array kFaultNames{"crash",
                                  "isolation",
                                  "partition",
                                  "one-way link loss",
+                                 "partial partition",
+                                 "packet loss",
+                                 "limited link",
                                  "connection reset",
                                  "connection stall",
                                  "etcd outage",
@@ -185,6 +188,20 @@ bool FaultInjector::inject_network_fault(Fault fault, Host& host) {
     stall_connections(name, other);
   } else if (fault == Fault::kOneWayLinkLoss) {
     block_links({random_.draw_boolean() ? std::pair(name, other) : std::pair(other, name)});
+  } else if (fault == Fault::kPartialPartition) {
+    std::vector<std::pair<std::string, std::string>> links;
+    for (const auto& each : cluster_.hosts) {
+      if (random_.draw_boolean())
+        links.insert(links.end(), {{name, each->get_name()}, {each->get_name(), name}});
+    }
+    block_links(std::move(links));
+  } else if (fault == Fault::kPacketLoss) {
+    environment_.fabric.set_loss_probability(name, random_.draw_element({0.01, 0.1, 0.5}));
+    recoveries_.schedule_recovery(
+        [this, name] { environment_.fabric.set_loss_probability(name, 0); });
+  } else if (fault == Fault::kLimitedLink) {
+    environment_.fabric.set_rate_limit(name, random_.draw_log_uniform(256 * kKiB, 16 * kMiB));
+    recoveries_.schedule_recovery([this, name] { environment_.fabric.set_rate_limit(name, 0); });
   } else if (fault == Fault::kIsolation) {
     environment_.fabric.isolate_process(name);
     recoveries_.schedule_recovery([this, name] {

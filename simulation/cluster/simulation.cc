@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kConvergenceTimeout = 180s;
+// Less than the timeout of a heartbeat, also on a fast clock.
+constexpr Duration kProgressTimeout = 2s;
 constexpr int kMaxRepairRounds = 5;
 
 Parameters make_parameters(Random& random, Simulation::ParameterEditor edit_parameters) {
@@ -81,6 +83,33 @@ bool Simulation::check_recovery() {
   if (!converge_cluster() || !check_guest_reads() || !check_copies()) return false;
   for (const auto& host : cluster_.hosts) {
     for (const auto& device : host->get_devices()) device->check_store_id();
+  }
+  return environment_.violation.empty();
+}
+
+bool Simulation::check_progress() {
+  for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    if (!converge_cluster()) return false;
+    Guest* guest = cluster_.find_guest(*volume);
+    if (guest == nullptr || volume->record.size_bytes() < kBlockBytes) continue;
+    const std::string owner = volume->record.attachment().host();
+    std::vector<std::string> hosts;
+    for (const proto::Member& member : volume->record.members()) {
+      if (!member.is_excluded() && !member.is_unannounced()) hosts.push_back(member.host());
+    }
+    while (hosts.size() > kCopyCount) {
+      const std::string host = environment_.get_random().draw_element(hosts);
+      std::erase(hosts, host);
+      environment_.fabric.block_link(owner, host);
+    }
+    const uint64_t& write_count = environment_.counters["guest: write"];
+    guest->schedule_request(RequestKind::kWrite, {0, kSectorsPerBlock});
+    if (!cluster_.run_until([&, count = write_count] { return write_count > count; },
+                            kProgressTimeout)) {
+      environment_.report_violation("no progress with three usable members: volume={}",
+                                    volume->record.name());
+    }
+    environment_.fabric.heal_partitions();
   }
   return environment_.violation.empty();
 }
@@ -213,8 +242,8 @@ SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_lev
     parameters.takes_snapshots = seed % 3 == 0;
     parameters.creates_clones = seed % 6 == 0;
   });
-  std::ignore =
-      simulation.start_cluster() && simulation.run_faults() && simulation.check_recovery();
+  std::ignore = simulation.start_cluster() && simulation.run_faults() &&
+                simulation.check_recovery() && simulation.check_progress();
   return simulation.get_result();
 }
 

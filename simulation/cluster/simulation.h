@@ -33,6 +33,8 @@ class Simulation {
   [[nodiscard]] bool run_faults();
   // Stops the guests, waits for convergence, and reads every volume and every copy.
   [[nodiscard]] bool check_recovery();
+  // Cuts each owner off from some members, and requires a write to commit on the other three.
+  [[nodiscard]] bool check_progress();
 
   [[nodiscard]] bool run_for(Duration duration);
   // Calls `step` periodically until it returns no remaining problem. A timeout is a violation.

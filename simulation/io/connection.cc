@@ -5,6 +5,8 @@
 namespace remora::sim {
 namespace {
 
+constexpr Duration kRetransmissionTimeout = 200ms;
+
 void erase_prefix(std::vector<std::byte>& bytes, size_t count) {
   bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(count));
 }
@@ -125,6 +127,8 @@ void Connection::transmit_output(End& sender) {
     erase_prefix(sender.output, std::exchange(sender.sent_output_bytes, 0));
   }
 
+  const Duration queue_delay = fabric_.enqueue_bytes(sender.process_name, end_position - position);
+  if (queue_delay > 0s) delay_input(receiver.process_name, queue_delay);
   Random& random = fabric_.get_scheduler().get_random();
   while (position < end_position) {
     position = random.draw_boolean(options.split_probability)
@@ -145,12 +149,30 @@ void Connection::schedule_arrival(End& receiver, uint64_t position, bool is_clos
                      });
 }
 
+void Connection::lose_segment(End& receiver) {
+  if (receiver.loss_time) return;
+  receiver.loss_time = fabric_.get_scheduler().get_time();
+  fabric_.get_scheduler().schedule(
+      kRetransmissionTimeout, [self = shared_from_this(), &receiver, time = receiver.loss_time] {
+        if (receiver.loss_time == time) self->resend_lost_segment(receiver);
+      });
+}
+
+void Connection::resend_lost_segment(End& receiver) {
+  receiver.loss_time.reset();
+  schedule_arrival(receiver, receiver.get_sent_position(), receiver.is_close_sent);
+}
+
 void Connection::handle_arrival(End& receiver, uint64_t position, bool is_close) {
   if (receiver.close_reason && receiver.process != nullptr) return;
   if (fabric_.is_blocked(get_opposite(receiver).process_name, receiver.process_name)) {
     receiver.is_arrival_blocked = true;
   } else if (receiver.process == nullptr) {
     send_close(receiver);  // The kernel answers a segment for a closed socket with a reset.
+  } else if (fabric_.draw_loss(get_opposite(receiver).process_name, receiver.process_name)) {
+    lose_segment(receiver);
+  } else if (receiver.loss_time) {
+    resend_lost_segment(receiver);
   } else {
     receiver.arrived_position = position;
     if (is_close) receiver.close_reason = absl::UnavailableError("connection closed by peer");

@@ -54,6 +54,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool is_notification_scheduled = false;
     bool is_close_sent = false;  // By the peer.
     bool is_arrival_blocked = false;
+    std::optional<Duration> loss_time;         // Of a segment that has not been resent.
     std::optional<absl::Status> close_reason;  // Set when the close has arrived.
 
     size_t get_queued_bytes() const { return output.size() - sent_output_bytes; }
@@ -67,6 +68,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void flush_output(End& sender);
   void transmit_output(End& sender);
   void schedule_arrival(End& receiver, uint64_t position, bool is_close);
+  void lose_segment(End& receiver);
+  void resend_lost_segment(End& receiver);
   void handle_arrival(End& receiver, uint64_t position, bool is_close);
   void schedule_notification(End& receiver);
   void notify_handler(End& receiver);

@@ -57,6 +57,22 @@ bool NetworkFabric::is_blocked(const std::string& source, const std::string& des
          (!blocked_links_.empty() && blocked_links_.contains({source, destination}));
 }
 
+bool NetworkFabric::draw_loss(const std::string& source, const std::string& destination) {
+  if (uplinks_.empty() || source == destination) return false;
+  const double probability =
+      std::max(uplinks_[source].loss_probability, uplinks_[destination].loss_probability);
+  return probability > 0 && scheduler_.get_random().draw_boolean(probability);
+}
+
+Duration NetworkFabric::enqueue_bytes(const std::string& source, uint64_t byte_count) {
+  const auto entry = uplinks_.find(source);
+  if (entry == uplinks_.end() || entry->second.bytes_per_second == 0) return {};
+  Uplink& uplink = entry->second;
+  uplink.idle_time = std::max(uplink.idle_time, scheduler_.get_time()) +
+                     Duration(Duration(1s) * byte_count / uplink.bytes_per_second);
+  return uplink.idle_time - scheduler_.get_time();
+}
+
 void NetworkFabric::reset_streams(const std::string& first, const std::string& second) {
   abort_streams(first, second);
   abort_streams(second, first);

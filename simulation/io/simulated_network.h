@@ -44,6 +44,19 @@ class NetworkFabric {
   void heal_partitions();
   bool is_blocked(const std::string& source, const std::string& destination) const;
 
+  // The process loses this share of the segments that it sends and receives. As in TCP, a lost
+  // segment is resent when a later one arrives, or after 200 ms.
+  void set_loss_probability(const std::string& name, double probability) {
+    uplinks_[name].loss_probability = probability;
+  }
+  // What the process sends waits in one queue. Zero is unlimited.
+  void set_rate_limit(const std::string& name, uint64_t bytes_per_second) {
+    uplinks_[name].bytes_per_second = bytes_per_second;
+  }
+  bool draw_loss(const std::string& source, const std::string& destination);
+  // Returns the delay until `byte_count` further bytes have left `source`.
+  Duration enqueue_bytes(const std::string& source, uint64_t byte_count);
+
   // Closes both ends of each stream between two processes, and drops the bytes in transit.
   void reset_streams(const std::string& first, const std::string& second);
   // Closes only the ends in `source`. What they have sent still arrives.
@@ -55,6 +68,11 @@ class NetworkFabric {
   friend class SimulatedNetwork;
   friend class SimulatedListener;
 
+  struct Uplink {
+    double loss_probability = 0;
+    uint64_t bytes_per_second = 0;
+    Duration idle_time{};  // When its queue is empty.
+  };
   struct Binding {
     SimulatedNetwork* network = nullptr;
     Network::AcceptCallback on_accept;
@@ -66,6 +84,7 @@ class NetworkFabric {
   Scheduler& scheduler_;
   NetworkOptions options_;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
+  std::map<std::string, Uplink> uplinks_;  // Of the processes that have had a fault.
   std::multiset<std::string> isolated_processes_;
   std::map<std::string, std::shared_ptr<Binding>> bindings_;  // By address or path.
   std::vector<std::weak_ptr<Connection>> connections_;

@@ -18,6 +18,12 @@ constexpr Duration kUnknownAddressDelay = 1ms;
 // A deadline is earlier by a tenth of this age.
 constexpr Duration kMaxClockSampleAge = 2s;
 
+// TCP resends a lost packet at once only if a later one arrives, and otherwise after 200 ms or
+// more. So a connection that waits sends keepalives at doubling intervals. Their replies do the
+// same for the other direction. See journal/bad-links.md.
+constexpr Duration kMinLossProbeInterval = 1ms;
+constexpr Duration kMaxLossProbeInterval = 64ms;
+
 struct PendingCall {
   RequestId request_id;
   const char* method_name = nullptr;
@@ -59,6 +65,8 @@ class Channel::Connection final : public StreamHandler,
     }
     calls_.emplace(last_request_id_, std::move(call));
     if (!failure_timer_.is_running()) start_failure_timer();
+    if (loss_probe_interval_ != kMinLossProbeInterval)
+      start_loss_probe_timer(kMinLossProbeInterval);
   }
 
   void start_call_with_deadline(const RawMethod& method, Bytes body, Instant deadline,
@@ -110,6 +118,17 @@ class Channel::Connection final : public StreamHandler,
                                                 "no reply within {} ms", timeout / 1ms)),
                                             ErrorOutcome::kUnknown));
         });
+  }
+
+  void start_loss_probe_timer(Duration interval) {
+    loss_probe_interval_ = interval;
+    loss_probe_timer_.start(interval, [this, answered_id = highest_answered_id_] {
+      const Duration next_interval = 2 * std::exchange(loss_probe_interval_, {});
+      if (!stream_ || calls_.empty()) return;
+      if (answered_id != highest_answered_id_) return start_loss_probe_timer(kMinLossProbeInterval);
+      write_frame(*stream_, {.code = kKeepaliveMethodId});
+      if (next_interval <= kMaxLossProbeInterval) start_loss_probe_timer(next_interval);
+    });
   }
 
   void start_failure_timer() {
@@ -224,6 +243,8 @@ class Channel::Connection final : public StreamHandler,
     ++close_count_;
     clock_sample_.reset();
     failure_timer_.cancel();
+    loss_probe_timer_.cancel();
+    loss_probe_interval_ = {};
     std::vector<RequestId> request_ids;
     request_ids.reserve(calls_.size());
     for (const auto& [request_id, call] : calls_) request_ids.push_back(request_id);
@@ -246,6 +267,8 @@ class Channel::Connection final : public StreamHandler,
   RequestId highest_answered_id_;
   Timer failure_timer_;  // With a stream: the keepalive interval. Without: kUnknownAddressDelay.
   uint64_t close_count_ = 0;
+  Timer loss_probe_timer_{loop_};
+  Duration loss_probe_interval_{};  // Zero unless that timer runs.
   int silent_intervals_ = 0;
   bool has_received_input_ = false;
   bool is_shut_down_ = false;

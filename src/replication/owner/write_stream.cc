@@ -21,6 +21,8 @@ constexpr uint64_t kMaxEntryBytes = 4 * kMaxUncommittedBytes;
 constexpr int kHedgeDelayFactor = 3;  // Of the mean commit latency.
 constexpr Duration kMinHedgeDelay = 500us;
 constexpr Duration kMaxHedgeDelay = 5ms;
+// Overloaded members still commit records. If none commits for this long, they may be cut off.
+constexpr Duration kSilenceTimeout = 20ms;
 
 // Small enough that a member works on one frame while the next is in transit.
 constexpr uint64_t kMaxBatchBytes = 64 * kKiB;
@@ -228,6 +230,7 @@ void WriteStream::advance_commit_point() {
   discard_entries();
   if (!issue_time) return;
   const Instant now = loop_.get_time();
+  commit_time_ = now;
   const Duration latency = std::min(now - *issue_time, kMaxHedgeDelay);
   mean_commit_latency_ += (latency - mean_commit_latency_) / 256;
   share_.record_completion(FairShare::Direction::kWrite, *issue_time, now);
@@ -263,6 +266,12 @@ void WriteStream::start_hedge_timer() {
       [this] { check_for_late_members(); });
 }
 
+bool WriteStream::are_others_silent(MemberMask answered) {
+  return answered != 0 && commit_point_ < get_last_sequence() &&
+         loop_.get_time() >=
+             std::max(commit_time_, get_entry(commit_point_ + 1).issue_time) + kSilenceTimeout;
+}
+
 void WriteStream::check_for_late_members() {
   const MemberMask answered = links_.select([&](const MemberLink& link) {
     return link.is_streaming() && link.is_counted() &&
@@ -275,7 +284,8 @@ void WriteStream::check_for_late_members() {
   const bool were_most_slow =
       std::exchange(are_most_slow_, std::popcount(answered) < kCopyCount - 1);
   if (!links_.has_quorum(std::mem_fn(&MemberLink::is_streaming))) return;
-  if (is_late && (are_most_slow_ || were_most_slow)) return start_hedge_timer();
+  if (is_late && (are_most_slow_ || were_most_slow) && !are_others_silent(answered))
+    return start_hedge_timer();
   const MemberMask busy =
       links_.select([](const MemberLink& link) { return link.session.unanswered_count != 0; });
   const MemberMask previous_spares = select_spares();

@@ -94,6 +94,7 @@ class WriteStream {
   void discard_entries();
   void schedule_hedge_check();
   void start_hedge_timer();
+  bool are_others_silent(MemberMask answered);
   void check_for_late_members();
   MemberMask find_congested_members();
 
@@ -118,6 +119,7 @@ class WriteStream {
   MemberMask late_members_ = 0;  // At the last check. Empty if three copies had answered.
   bool are_most_slow_ = false;   // At the last check, one spare could not have completed a quorum.
   Sequence hedge_check_sequence_;  // Members that have not acknowledged it at the check are late.
+  Instant commit_time_{};          // Of the last commit.
   Duration mean_commit_latency_ = 1ms;
   Timer hedge_timer_;
 
