@@ -73,7 +73,7 @@ TEST_F(ConditionsTest, MemberThatTheOwnerCannotReachIsNoOnlineCopy) {
   isolated_hosts = {"host1"};
   scheduler.run_for(1s);
   ASSERT_EQ(get_status().health(), proto::HEALTH_DEGRADED);
-  EXPECT_EQ(get_status().volumes_at_risk(0).reason(), "host1 is unreachable from the owner");
+  EXPECT_EQ(get_status().volumes_at_risk(0).reason(), "host1 is unreachable from the owner, host0");
 }
 
 // W64.

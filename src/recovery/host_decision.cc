@@ -62,7 +62,8 @@ HostDecision decide_answering_host(const RecoveryFacts& facts, const DecidedVolu
 HostDecision decide_absent_host(const RecoveryFacts& facts, const DecidedVolumes& volumes,
                                 const std::string& host) {
   HostDecision decision;
-  if (facts.has_loss && facts.declarations.lost_hosts.contains(host)) {
+  const bool is_lost = facts.has_loss && facts.declarations.lost_hosts.contains(host);
+  if (is_lost) {
     // A restored etcd may lack its newer stores, which would then count as lost.
     decision.drops_watermark = true;
     if (auto record = find_host_record(facts.etcd, host); record.ok())
@@ -72,6 +73,7 @@ HostDecision decide_absent_host(const RecoveryFacts& facts, const DecidedVolumes
   // The placement service replaces the members of a lost host only if the host has a record.
   if (is_named && !facts.etcd.contains(metadata::get_host_key(host)))
     decision.record.emplace().set_name(host);
+  if (is_lost && decision.record) decision.record->set_is_lost_in_recovery(true);
   decision.drops_record = !is_named && facts.removed_hosts.contains(host);
   // An earlier recovery's key stays until the host is surveyed or removed.
   decision.is_unsurveyed = decision.may_serve_omitted_volumes =

@@ -57,7 +57,7 @@ class Injector:
             (self._drain_host, self._hosts), (self._reboot_in_maintenance, self._killable_hosts),
             (self._degrade_disk, self._hosts), (self._erase_etcd, ["etcd"])]
         if self._firewall is not None:
-            choices += [(self._partition_process, self._names)] * 2
+            choices += [(self._partition_process, self._names)] * 3
         while not self._is_finished.wait(generator.uniform(0, 2)):
             if generator.random() < MASS_KILL_PROBABILITY:
                 self._kill_many_processes(generator)
@@ -219,5 +219,8 @@ class Injector:
         outbound, inbound = [(name, peer) for peer in peers], [(peer, name) for peer in peers]
         direction, links = generator.choice(
             [("to", outbound), ("from", inbound), ("with", outbound + inbound)])
-        with self._firewall.block_links(links):
-            self._hold_fault("partition", f"{name} {direction} {','.join(peers)}", generator)
+        kind, loss_permille, allowed_bytes_per_second = generator.choice(
+            [("partition", 1000, 0)] * 4 + [("packet loss", generator.choice([1, 10, 100]), 0),
+                                            ("limited link", 1000, 1_000_000)])
+        with self._firewall.block_links(links, loss_permille, allowed_bytes_per_second):
+            self._hold_fault(kind, f"{name} {direction} {','.join(peers)}", generator)

@@ -175,7 +175,13 @@ def test_host_fence_detaches_all_volumes_of_a_host_that_is_down(cluster):
         cluster.run("host fence host0")
     cluster.run("dev pause host0")
     wait_until(lambda: not cluster.get_host("host0")["is_up"])
-    assert cluster.run("host fence host0")["detached_volumes"] == ["first", "second"]
+    result = cluster.run("host fence host0")
+    assert result["detached_volumes"] == ["first", "second"]
+    destinations = sorted(result["destinations"], key=lambda entry: entry["volumes"])
+    assert [entry["volumes"] for entry in destinations] == [["first"], ["second"]]
+    for guest, entry in zip(guests, destinations):
+        assert entry["has_copies"] and entry["host"] != "host0"
+        assert guest.volume.get_member(entry["host"])["role"] == "full"
     cluster.run("dev resume host0")
     for guest in guests:
         assert_fenced(guest.handle, guest.uri)

@@ -274,7 +274,7 @@ def test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachmen
         {"name": "db", "may_lack_later_writes": False, "awaited_hosts": lost_hosts}]
     with ThreadPoolExecutor() as executor:
         attach = executor.submit(guest.volume.attach, "host0", is_forced=True)
-        wait_for_condition(cluster, "too few members confirm")  # Two of four are no quorum.
+        wait_for_condition(cluster, f"host remove {lost_hosts[0]}")  # Two of four are no quorum.
         cluster.restart(lost_hosts[0])
         assert attach.result() == guest.uri
     guest.check_content()

@@ -19,7 +19,7 @@ class Firewall:
     def __init__(self, process_names: Sequence[str]) -> None:
         self.group_ids = {name: FIRST_GROUP_ID + index for index, name in enumerate(process_names)}
         self._marks = {name: 1 << index for index, name in enumerate(process_names)}
-        self._blocked_links: list[tuple[str, str]] = []
+        self._blocked_links: list[tuple[str, str, str]] = []
         self._lock = threading.Lock()
         _run_nft([
             "add table ip faults",
@@ -30,17 +30,25 @@ class Firewall:
               for name, mark in self._marks.items())])
 
     @contextmanager
-    def block_links(self, links: Sequence[tuple[str, str]]) -> Iterator[None]:
-        """Drops the packets of each (sender, receiver) pair."""
+    def block_links(self, links: Sequence[tuple[str, str]], loss_permille: int = 1000,
+                    allowed_bytes_per_second: int = 0) -> Iterator[None]:
+        """Drops `loss_permille` of the packets that each (sender, receiver) pair sends above
+        `allowed_bytes_per_second`."""
+        selector = ""
+        if allowed_bytes_per_second:
+            selector += f" limit rate over {allowed_bytes_per_second} bytes/second"
+        if loss_permille < 1000:
+            selector += f" numgen random mod 1000 < {loss_permille}"
+        entries = [(sender, receiver, selector) for sender, receiver in links]
         with self._lock:
-            self._blocked_links += links
+            self._blocked_links += entries
             self._apply_rules()
         try:
             yield
         finally:
             with self._lock:
-                for link in links:
-                    self._blocked_links.remove(link)
+                for entry in entries:
+                    self._blocked_links.remove(entry)
                 self._apply_rules()
 
     def separate_processes(self, names: Sequence[str], other_names: Sequence[str] | None = None
@@ -52,11 +60,11 @@ class Firewall:
 
     def _apply_rules(self) -> None:
         conditions = []
-        for sender, receiver in self._blocked_links:
+        for sender, receiver, selector in self._blocked_links:
             sender_mark, receiver_mark = self._marks[sender], self._marks[receiver]
-            conditions += [f"meta mark {sender_mark} ct mark and {receiver_mark} != 0",
+            conditions += [f"meta mark {sender_mark} ct mark and {receiver_mark} != 0{selector}",
                            # A closed socket's retransmissions have no group id, and so no mark.
-                           f"meta mark 0 ct mark {sender_mark | receiver_mark}"]
+                           f"meta mark 0 ct mark {sender_mark | receiver_mark}{selector}"]
         _run_nft(["flush chain ip faults input",
                   *(f"add rule ip faults input {condition} drop" for condition in conditions)])
 

@@ -95,6 +95,34 @@ CommandResult run_store_command(PlacementClient& client, const HostArguments& ar
       fmt::format("Store {} of host {} is {}.\n", arguments.store, arguments.name, outcome)};
 }
 
+// Adds one entry for each VM of `plan` with a volume in the output's "detached_volumes".
+void add_destinations(const proto::MaintenancePlan& plan, Output& output) {
+  const std::set<std::string> detached_volumes = output.json["detached_volumes"];
+  Json& destinations = output.json["destinations"] = Json::array();
+  for (const proto::MaintenancePlan::Batch& batch : plan.batches()) {
+    for (const proto::MaintenancePlan::Move& move : batch.moves()) {
+      if (!detached_volumes.contains(move.volume())) continue;
+      if (destinations.empty() || destinations.back()["vm_uuid"] != move.vm_uuid()) {
+        destinations.push_back(
+            {{"vm_uuid", move.vm_uuid().empty() ? Json() : Json(move.vm_uuid())},
+             {"host", move.destination().empty() ? Json() : Json(move.destination())},
+             {"has_copies", true},
+             {"volumes", Json::array()}});
+      }
+      destinations.back()["volumes"].push_back(move.volume());
+      if (!move.has_copy()) destinations.back()["has_copies"] = false;
+    }
+  }
+  for (const Json& entry : destinations) {
+    const std::vector<std::string> volumes = entry["volumes"];
+    output.text += entry["host"].is_null()
+                       ? fmt::format("No host can take the VM of {}.\n", fmt::join(volumes, ", "))
+                       : fmt::format("Start the VM of {} on {}{}.\n", fmt::join(volumes, ", "),
+                                     entry["host"].get<std::string>(),
+                                     entry["has_copies"] == true ? ", which has its data" : "");
+  }
+}
+
 }  // namespace
 
 CommandResult drain_host(PlacementClient& client, const HostArguments& arguments) {
@@ -129,6 +157,10 @@ CommandResult fence_host(PlacementClient& client, const HostArguments& arguments
     request.set_host(host.name());
     request.set_is_forced(true);
   }
+  // The plan lists only attached volumes. Its failure must not prevent the fence.
+  proto::PlanMaintenanceRequest plan_request;
+  plan_request.add_hosts(host.name());
+  const auto plan = client.call_once(rpc::kPlanMaintenance, plan_request);
   REMORA_ASSIGN_OR_RETURN(const auto responses,
                           client.call_each_once(rpc::kDetachVolume, requests));
   Output output{{{"name", host.name()}, {"detached_volumes", Json::array()}}, ""};
@@ -148,6 +180,9 @@ CommandResult fence_host(PlacementClient& client, const HostArguments& arguments
   }
   output.text += fmt::format("Detached {} of {} from host {}.\n", detached_volumes.size(),
                              format_count(volume_count, "volume"), host.name());
+  add_destinations(plan.value_or(proto::MaintenancePlan()), output);
+  if (!plan.ok())
+    output.text += fmt::format("No destinations: {}\n", std::string(plan.status().message()));
   if (!output.status.ok()) return output;
   proto::NamedHostRequest request;
   request.set_host(host.name());

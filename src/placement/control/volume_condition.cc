@@ -171,7 +171,7 @@ std::string describe_condition(Context context, const VolumeLayout& layout,
     if (member.is_incoming() && member.is_reachable) causes.push_back("copying to " + host);
     if (!member.is_full()) continue;
     if (!member.is_reachable || (has_report && !member.is_accepting)) {
-      causes.push_back(host + " " + member.describe_outage());
+      causes.push_back(host + " " + member.describe_outage(layout.get_record()));
     } else if (missing_source.empty() && (is_replica_suspect(context, record, *member.entry) ||
                                           (has_report && !member.is_reported_complete))) {
       causes.push_back(host + " is catching up");

@@ -61,9 +61,8 @@ std::vector<uint64_t> list_abandoned_members(const VolumeLayout& layout,
   std::vector<uint64_t> ids;
   // The owner learns of a lost store itself, and must not take that for the operator's decision.
   for (const MemberView& member : layout.get_members()) {
-    // `metadata recover --lost` leaves a record with neither a boot nor a store.
-    const bool is_lost_in_recovery = member.host->has_lost(*member.entry) &&
-                                     member.host->boot_count == 0 && member.host->stores.empty();
+    const bool is_lost_in_recovery =
+        member.host->has_lost(*member.entry) && member.host->is_lost_in_recovery;
     const bool blocks_takeover = can_takeover_finish && is_awaited(member);
     const bool blocks_quorum =
         std::ranges::count(report->awaited_witness_ids(), member.id.value()) != 0;

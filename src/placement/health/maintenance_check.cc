@@ -10,11 +10,11 @@ namespace {
 
 constexpr size_t kMinOnlineCopies = 2;
 
-// Returns why `member` would accept no writes, or null.
-const char* describe_outage(const VolumeLayout& layout, const MemberView& member) {
-  if (accepts_writes(layout, member)) return nullptr;
+// Returns why `member` would accept no writes, or an empty string.
+std::string describe_outage(const VolumeLayout& layout, const MemberView& member) {
+  if (accepts_writes(layout, member)) return "";
   if (!member.is_reachable || !layout.get_record().has_attachment())
-    return member.describe_outage();
+    return member.describe_outage(layout.get_record());
   if (member.host->find_store(*member.entry)->is_file_system_full) return "is full";
   return "is not known to accept the owner's writes";
 }
@@ -42,13 +42,13 @@ std::string describe_downtime_risk(Context context, const proto::VolumeRecord& r
   for (const MemberView& member : layout.get_members()) {
     if (member.host == &host) continue;
     has_granted_copy |= member.host->has_grant() && member.is_live_copy();
-    const char* cause =
+    std::string cause =
         member.host->has_grant() ? "is in maintenance" : describe_outage(layout, member);
-    if (cause == nullptr && confirmed_stores != nullptr &&
+    if (cause.empty() && confirmed_stores != nullptr &&
         !confirmed_stores->contains(StoreId(member.entry->store_id()))) {
       cause = "has not completed a write to its device";
     }
-    if (cause == nullptr) {
+    if (cause.empty()) {
       member_hosts.insert(member.host->name);
       if (is_current_copy(context, record, member)) {
         copy_hosts.insert(member.host->name);
@@ -56,7 +56,7 @@ std::string describe_downtime_risk(Context context, const proto::VolumeRecord& r
         cause = "is catching up";
       }
     }
-    if (cause != nullptr) causes.push_back(fmt::format("; {} {}", member.host->name, cause));
+    if (!cause.empty()) causes.push_back(fmt::format("; {} {}", member.host->name, cause));
   }
   const std::string details = absl::StrJoin(causes, "");
   if (copy_hosts.size() < kMinOnlineCopies) {
@@ -132,8 +132,8 @@ proto::HostReadiness check_catch_up(Context context, const HostView& host) {
         if (member == nullptr || !member->is_full() || is_current_copy(context, record, *member)) {
           return "";
         }
-        const char* outage = describe_outage(layout, *member);
-        return fmt::format("{} {}", host.name, outage != nullptr ? outage : "is catching up");
+        const std::string outage = describe_outage(layout, *member);
+        return fmt::format("{} {}", host.name, !outage.empty() ? outage : "is catching up");
       });
   readiness.set_is_ready(readiness.is_ready() && host.is_up);
   return readiness;

@@ -181,6 +181,7 @@ proto::MaintenancePlan::Batch MaintenancePlanner::plan_moves(const Batch& batch)
       const auto destination = choose_destination(guest, hosts_[source].zone, destinations);
       for (const Disk& disk : guest.disks) {
         *result.add_moves() = describe_move(disk, source, destination);
+        result.mutable_moves()->rbegin()->set_vm_uuid(guest.vm_uuid);
       }
       if (destination) move_guest(std::move(guest), source, *destination, result);
     }

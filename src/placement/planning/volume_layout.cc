@@ -17,15 +17,23 @@ std::string describe_takeover_remedy(const MemberView& member) {
                      member.entry->store_id());
 }
 
+// Only the operator waives the vote of a lost witness that is still awaited.
+std::string describe_witness_remedy(const MemberView& member) {
+  if (!member.host->has_lost(*member.entry)) return describe_takeover_remedy(member);
+  return fmt::format("{} run `remora host remove {}`",
+                     member.host->is_up ? "stop it, and" : "start it, or", member.host->name);
+}
+
 }  // namespace
 
-const char* MemberView::describe_outage() const {
+std::string MemberView::describe_outage(const proto::VolumeRecord& record) const {
   if (host->has_lost(*entry)) return "has lost its store";
   if (!host->is_up) return "is down";
   const StoreView& store = *host->find_store(*entry);
   if (store.is_unresponsive) return "has an unresponsive store";
   if (!is_reachable) return "has a failed store";
-  return lacks_space() ? "is full" : "is unreachable from the owner";
+  return lacks_space() ? "is full"
+                       : "is unreachable from the owner, " + metadata::get_owner(record).host();
 }
 
 bool MemberView::lacks_space() const {
@@ -176,7 +184,7 @@ std::string VolumeLayout::describe_stall() const {
       if (!is_awaited(member)) continue;
       reason +=
           fmt::format("; {} (store {:016x}) {}: {}", member.host->name, member.entry->store_id(),
-                      member.describe_outage(), describe_takeover_remedy(member));
+                      member.describe_outage(record_), describe_takeover_remedy(member));
     }
     const int awaited_host_count = count_hosts(is_awaited);
     if (awaited_host_count < kCopyCount) {
@@ -192,13 +200,13 @@ std::string VolumeLayout::describe_stall() const {
   std::string reason = "writes wait: fewer than three hosts accept them";
   for (const MemberView& member : members_) {
     if (member.is_writable) continue;
-    reason += fmt::format("; {} {}", member.host->name, member.describe_outage());
+    reason += fmt::format("; {} {}", member.host->name, member.describe_outage(record_));
   }
   if (report_->awaited_witness_ids().empty()) return reason;
   reason += "; too few members confirm that no later owner exists";
   for (const MemberView& member : members_) {
     if (std::ranges::count(report_->awaited_witness_ids(), member.id.value()) != 0)
-      reason += fmt::format("; {}: {}", member.host->name, describe_takeover_remedy(member));
+      reason += fmt::format("; {}: {}", member.host->name, describe_witness_remedy(member));
   }
   return reason + "; if three members are lost, see `remora volume salvage`";
 }

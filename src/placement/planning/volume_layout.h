@@ -76,7 +76,7 @@ struct MemberView {
   bool is_partitioned() const { return is_reachable && !is_writable && !lacks_space(); }
   bool lacks_space() const;  // Requires `is_reachable`.
   // Returns why a member is not reachable or not accepting, as in "is down".
-  const char* describe_outage() const;
+  std::string describe_outage(const proto::VolumeRecord& record) const;
 };
 
 // Valid until the record, the report or a host changes.

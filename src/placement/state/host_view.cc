@@ -72,6 +72,7 @@ void HostView::apply_record(const proto::HostRecord& record) {
   domain = metadata::normalize_domain(record.domain().empty() ? name : record.domain());
   zone = record.zone();
   boot_count = record.boot_count();
+  is_lost_in_recovery = record.is_lost_in_recovery();
   const std::vector<StoreView> previous = std::exchange(stores, {});
   for (const uint64_t id : record.store_ids()) {
     const auto found = std::ranges::find(previous, StoreId(id), &StoreView::id);

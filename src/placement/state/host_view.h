@@ -85,7 +85,8 @@ struct HostView {
   bool is_incompatible = false;  // It answered the last poll in another wire format.
   bool is_draining = false;
   bool is_retiring = false;
-  bool is_declared_lost = false;  // It has been down ever since the operator made it retire.
+  bool is_lost_in_recovery = false;  // See HostRecord.
+  bool is_declared_lost = false;     // It has been down ever since the operator made it retire.
   proto::MaintenanceState maintenance = proto::MAINTENANCE_STATE_NONE;
   Duration max_downtime{};                        // Zero unless maintenance is granted.
   Instant maintenance_end_time = Instant::min();  // The replacement delay starts anew there.
