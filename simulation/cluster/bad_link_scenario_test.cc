@@ -74,6 +74,7 @@ TEST_P(BadLinkScenarioTest, FirstWriteThatCannotCommitLeavesTheMigrationAbortabl
 TEST_P(BadLinkScenarioTest, IsolatedDestinationSwitchesOverOnlyOnceItIsConnected) {
   ASSERT_NO_FATAL_FAILURE(start_cluster_with_unreachable_peers(true));
   partition_hosts({spare}, {owner});
+  simulation->get_operator().send_command(Command::kFirstWrite, *volume, spare->get_name());
   ASSERT_FALSE(write_block(*spare));
   expect_undisturbed_owner();
   get_fabric().heal_partitions();

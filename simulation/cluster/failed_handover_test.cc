@@ -147,8 +147,8 @@ TEST_P(FailedHandoverTest, AbortDuringTheDestinationsTakeoverFailsIfThatWrites) 
   owner->get_process().pause();
   send_destination_event(GuestEvent::kStarted);
   start_write_of_last_sector(*destination);
-  for (Host* host : {first_peer, second_peer}) host->get_process().pause();
   ASSERT_TRUE(cluster->run_until([&] { return &get_owner() == destination; }, 5s));
+  for (Host* host : {first_peer, second_peer}) host->get_process().pause();
   Operator& client = simulation->get_operator();
   client.send_command(Command::kAbortMigration, *volume, owner->get_name());
   ASSERT_TRUE(simulation->run_for(1200ms));

@@ -99,9 +99,10 @@ TEST_P(SafetyRuleTest, RolledBackMemberRejectsAFencedOwner) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   StorageSnapshot snapshot = prepare_rollback(*spare);
   owner->get_key_values().set_reachable(false);
-  partition_hosts({owner, first_peer}, {second_peer, spare});
   // The takeover seals two members, and cannot record the epoch as opened.
   simulation->get_operator().send_command(Command::kForcedAttach, *volume, second_peer->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.is_forced(); }, 1s));
+  partition_hosts({owner, first_peer}, {second_peer, spare});
   const Replica& replica = *spare->get_device().get_store()->get_replicas().at(0);
   ASSERT_TRUE(cluster->run_until(
       [&] { return replica.get_promised_epoch() > Epoch(volume->record.opened_epoch()); }, 10s));
@@ -368,9 +369,9 @@ TEST_P(SafetyRuleTest, SourceDoesNotSendATakeoversRecordToItsSuccessor) {
   client.set_draining(second_peer->get_name(), true);
   ASSERT_TRUE(
       cluster->run_until([&] { return key_values.get_request_count() > initial_count; }, 5s));
-  partition_hosts({spare, second_spare}, {owner, first_peer, second_peer});
   client.send_command(Command::kForcedAttach, *volume, spare->get_name());
   ASSERT_TRUE(cluster->run_until([&] { return volume->record.is_forced(); }, 50ms));
+  partition_hosts({spare, second_spare}, {owner, first_peer, second_peer});
 
   // The source receives the swap's result, and then the release's third acknowledgement, in one
   // event loop iteration.
