@@ -40,6 +40,9 @@ and d024143b. That reviewer wrote the change in the first row, which therefore s
 | `witness_checker.cc` | New. It calls the product's `is_record_proven`, so that predicate has no independent oracle here. |
 | `durability_checker.cc`, `tracked_store.cc`, `operator.cc` | As strict or stricter. A renamed replica counts as deleted. `fault_injector.cc` and `storage_faults.cc` are unchanged. |
 
+Since then, `wait_resolver.cc` has replaced `is_takeover_blocked` and `lacks_witnesses`. It computes each designed wait from the injected faults,
+acts on one host of that volume, and runs `host remove` in half of the cases. The rows for `metadata_loss.cc` and `ownership_checker.cc` still apply.
+
 ## Mutations
 
 Of 98 rules, 91 were detected, and the two that are declared redundant were not. Five more survived:

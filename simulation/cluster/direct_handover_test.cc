@@ -18,7 +18,6 @@ class DirectHandoverTest : public IdleClusterFixture {
   void expect_reply_awaits_stored_successor(bool is_prepared) {
     ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
     Host& destination = *list_hosts(proto::ROLE_UNSPECIFIED).at(0);
-    partition_hosts({&destination}, {first_peer, second_peer, spare, second_spare});
     partition_hosts({owner}, {spare, second_spare});
     // Each peer has a heartbeat running behind a slow write, so the release overtakes the next
     // heartbeat.
@@ -30,6 +29,7 @@ class DirectHandoverTest : public IdleClusterFixture {
     destination.get_key_values().set_reachable(false);
     send_migration(destination);
     ASSERT_TRUE(simulation->run_for(20ms));
+    partition_hosts({&destination}, {first_peer, second_peer, spare, second_spare});
     for (Host* peer : {first_peer, second_peer}) {
       get_fabric().block_link(owner->get_name(), peer->get_name());
       peer->get_device().get_disk().get_options() = {};
