@@ -8,11 +8,13 @@ but nothing checked the destination. A destination that heard nothing also claim
 | Option | Verdict |
 |---|---|
 | Probe only at the preparation | A preparation can last for hours. It is probed too, because that is where libvirt can still fail the migration. |
-| Probe periodically while prepared | Adds nothing to the pause, but misses a fault in the last interval. Not built. |
-| Probe just before the release | Chosen. It adds one round trip to the pause, and no disk write. An unprepared migration also loses the overlap of its handshakes with the release. |
+| Probe just before the release | Built first. It makes the 3 round trips of a first-write switchover 4. It remains for unprepared migrations, which also lose the overlap of their handshakes with the release. |
+| Probe beside the release | The source has stopped by the time the probe fails, and needs a takeover of 2 s to resume. Not built. |
+| **Probe every 100 ms while prepared, and accept a result for 250 ms** | Adds nothing to the pause. Without such a result, the release waits for a new probe. |
 
 The probe is a keepalive on each store's connection, not on the control connection: with only SYN packets dropped, the latter works.
-A link that fails after the probe is a fault of the new owner, like any later one.
+No probe can exclude a link that fails just after it, which is a fault of the new owner like any later one. So the validity
+only moves that boundary by 250 ms. No safety rule depends on the probe. The scenarios that cut a prepared destination's links now wait 300 ms first.
 
 A claim needs less, a quorum of witnesses, because a takeover can add spares. If members are really dead, the claim must still happen, so that
 `host remove` can end its wait. So a claimant without a quorum falls back to the deputy's check that no owner is left. Two cases remain by design.

@@ -11,6 +11,7 @@ class BadLinkScenarioTest : public IdleClusterFixture {
     ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
     if (is_prepared) ASSERT_TRUE(run_command(Command::kPrepareMigration, *spare));
     partition_hosts({spare}, {first_peer, second_peer});
+    if (is_prepared) ASSERT_TRUE(simulation->run_for(300ms));  // The last probe expires.
     epoch = volume->record.epoch();
   }
   void expect_undisturbed_owner() {
@@ -54,6 +55,16 @@ TEST_P(BadLinkScenarioTest, PreparedMigrationFailsIfItsDestinationCannotCommit) 
   ASSERT_NO_FATAL_FAILURE(start_cluster_with_unreachable_peers(true));
   expect_refusal(Command::kMigrate);
   expect_success_after_healing(Command::kMigrate);
+}
+
+TEST_P(BadLinkScenarioTest, PreparedSwitchoverDoesNotWaitForAProbe) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *spare));
+  ASSERT_TRUE(simulation->run_for(5s));
+  partition_hosts({spare}, {first_peer, second_peer});
+  ASSERT_FALSE(run_request(*spare, RequestKind::kWrite, 20ms));
+  EXPECT_EQ(volume->ownership.get_last_release_epoch(), Epoch(volume->record.epoch()));
+  check_recovery_after_healing();
 }
 
 TEST_P(BadLinkScenarioTest, ForcedAttachFailsIfItsHostCannotSeal) {

@@ -10,6 +10,10 @@ using namespace attachment_effect;  // NOLINT(google-build-using-namespace)
 using namespace attachment_event;   // NOLINT(google-build-using-namespace)
 
 constexpr Duration kSuccessorProbeTimeout = 1s;
+// A prepared destination probes the members in advance, which keeps that round trip out of the
+// pause. A link that fails within the validity is treated like one that fails after the release.
+constexpr Duration kMemberProbeInterval = 100ms;
+constexpr Duration kMemberProbeValidity = 250ms;
 
 void notify_waiters(std::vector<StatusCallback>& waiters, const absl::Status& status) {
   for (StatusCallback& waiter : std::exchange(waiters, {})) waiter(status);
@@ -187,6 +191,7 @@ void Attachment::execute_effect(EnterState effect) {
   state_lifetime_.reset();
   state_timer_.cancel();
   member_probe_.reset();
+  probe_timer_.cancel();
   queue_.set_owner(nullptr);
   forwarding_reader_.reset();
   if (effect.state != AttachmentState::kSwitching) source_channel_.reset();
@@ -211,7 +216,18 @@ void Attachment::execute_effect(ScheduleRestorationEnd) {
 void Attachment::probe_members(StatusCallback done) {
   using enum MemberProbe::Goal;
   member_probe_.emplace(host_, probed_record_,
-                        adds_local_member_ ? kCommitWithLocalMember : kCommit, std::move(done));
+                        adds_local_member_ ? kCommitWithLocalMember : kCommit,
+                        [this, expiry_time = host_.loop.get_time() + kMemberProbeValidity,
+                         done = std::move(done)](const absl::Status& status) mutable {
+                          if (status.ok()) probe_expiry_time_ = expiry_time;
+                          done(status);
+                        });
+}
+
+void Attachment::schedule_member_probe() {
+  probe_timer_.start(kMemberProbeInterval, [this] {
+    probe_members([this](const absl::Status&) { schedule_member_probe(); });
+  });
 }
 
 void Attachment::execute_effect(const SendPreparation& effect) {
@@ -242,10 +258,11 @@ void Attachment::execute_effect(ForwardReads) {
                              machine_.get_incoming_handover(),
                              [this] { dispatch_event(SourceReleased{}); });
   queue_.forward_reads(*forwarding_reader_);
+  schedule_member_probe();
 }
 
 void Attachment::execute_effect(const SendRelease& effect) {
-  if (effect.is_retry) return send_release(effect);
+  if (effect.is_retry || host_.loop.get_time() < probe_expiry_time_) return send_release(effect);
   probe_members([this, effect](const absl::Status& status) {
     const bool is_source_reachable = member_probe_->has_reached(get_source_host());
     member_probe_.reset();

@@ -134,6 +134,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void handle_disconnection();
   void create_owner(const metadata::VersionedVolume& volume);
   void probe_members(StatusCallback done);
+  void schedule_member_probe();
   void send_preparation(const attachment_effect::SendPreparation& effect);
   void send_release(const attachment_effect::SendRelease& effect);
   void dispatch_event(const AttachmentEvent& event);
@@ -168,6 +169,8 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   proto::VolumeRecord probed_record_;  // The last one that it has seen.
   bool adds_local_member_ = false;     // Its preparation does, which `probed_record_` may lack.
   std::optional<MemberProbe> member_probe_;
+  Instant probe_expiry_time_ = Instant::min();  // Until then, a release needs no further probe.
+  Timer probe_timer_{host_.loop};
   // Connected in advance, which keeps the TLS handshakes out of the pause.
   std::vector<std::shared_ptr<rpc::Channel>> member_channels_;
   std::shared_ptr<rpc::Channel> source_channel_;

@@ -110,7 +110,7 @@ struct ConnectMembers {
   const proto::VolumeRecord& record;
 };
 struct ForwardReads {};
-// The first attempt needs a MemberProbe, whose failure causes MembersUnreachable.
+// The first attempt needs a recent MemberProbe, whose failure causes MembersUnreachable.
 struct SendRelease {
   proto::ReleaseRequest request;
   Duration timeout;
