@@ -32,6 +32,7 @@
 #include "monitoring/placement_content.h"
 #include "network/sockets.h"
 #include "network/tls_network.h"
+#include "os/address_space_holder.h"
 #include "os/background_log.h"
 #include "os/disk_completion_core.h"
 #include "os/process.h"
@@ -315,6 +316,7 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   const CoreSet initial_cores = get_thread_cores();
   REMORA_RETURN_IF_ERROR(check_reservable_cores(config.reserved_cores));
   REMORA_RETURN_IF_ERROR(exclude_thread_cores(config.reserved_cores));
+  REMORA_RETURN_IF_ERROR(start_address_space_holder().status());
   REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(config.node.host_name, config.daemon,
                                                             "control", /*is_reloadable=*/true));
   Reactor& reactor = daemon->get_reactor();
@@ -370,11 +372,9 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
            (!node->has_closed_stores() ||
             !std::ranges::all_of(directories, &StoppableDataDirectory::try_stop));
   };
-  const auto prepare_restart = [&](Reactor* io_reactor, const auto& finish) {
-    exporter.prepare_restart(*io_reactor, bind_to_loop(reactor, finish));
-  };
-  run_in_parallel(io_reactors, prepare_restart, [&] {
-    monitoring_server.reset();
+  exporter.prepare_restart();
+  monitoring_server.reset();
+  reactor.post([&] {
     daemon->get_start_status().ok() ? node->stop(finish_stop, must_keep_serving) : finish_stop();
   });
   daemon->run_until([&] { return is_stopped || daemon->is_stop_forced(); });

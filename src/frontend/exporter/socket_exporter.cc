@@ -5,20 +5,6 @@
 #include "os/socket_access.h"
 
 namespace remora {
-namespace {
-
-// Leaves time for the rest of a stop within systemd's default of 90 s.
-constexpr Duration kPageTableTimeout = 60s;
-
-// One slice per iteration.
-void release_page_tables(Reactor& reactor, Instant deadline, Callback<void()> done) {
-  reactor.post([&reactor, deadline, done = std::move(done)]() mutable {
-    if (reactor.get_time() >= deadline || !vhost::SharedMemory::release_next_slice()) return done();
-    release_page_tables(reactor, deadline, std::move(done));
-  });
-}
-
-}  // namespace
 
 absl::Status SocketExporter::load_connections() {
   REMORA_ASSIGN_OR_RETURN(StandbyThread::Records records, store_.load_connections());
@@ -95,11 +81,6 @@ void SocketExporter::close_suspended_connections(VolumeId volume_id) {
   }
   std::erase_if(suspended_,
                 [&](const auto& entry) { return entry.second.attachment.volume_id == volume_id; });
-}
-
-void SocketExporter::prepare_restart(Reactor& reactor, Callback<void()> done) {
-  keeps_connections_ = true;
-  release_page_tables(reactor, reactor.get_time() + kPageTableTimeout, std::move(done));
 }
 
 }  // namespace remora

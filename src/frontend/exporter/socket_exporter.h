@@ -38,9 +38,7 @@ class SocketExporter final : public Exporter {
   // Whether a client is connected to any export.
   bool has_connections() const { return connection_count_ > 0; }
   // From now on, an export that is destroyed suspends its connections instead of closing them.
-  // `done` runs once the page tables for the memory of `reactor`'s guests are released, or after a
-  // timeout. Requests are served meanwhile, whereas an exit would release them inside the stall.
-  void prepare_restart(Reactor& reactor, Callback<void()> done);
+  void prepare_restart() { keeps_connections_ = true; }
   // Removes the suspended connections that no export has continued. Returns the result of
   // pack_restart_state() for the next daemon, or null if there is nothing to pass on.
   absl::StatusOr<SharedDescriptor> pack_suspended_connections();

@@ -33,8 +33,7 @@ class SocketExporterTest : public testing::Test {
     volume = exporter->create_export(*reactor, "db", id, device).value();
   }
   SharedDescriptor stop_daemon() {
-    exporter->prepare_restart(*reactor, [this] { reactor->stop(); });
-    reactor->run();
+    exporter->prepare_restart();
     volume.reset();
     return exporter->pack_suspended_connections().value();
   }

@@ -94,19 +94,6 @@ SharedMemory::~SharedMemory() {
   });
 }
 
-bool SharedMemory::release_next_slice() {
-  const std::shared_lock lock(list_mutex);
-  for (SharedMemory* memory = first_mapping; memory != nullptr; memory = memory->next_) {
-    if (memory->released_bytes_ >= memory->mapping_.size()) continue;
-    if (const size_t offset = memory->released_bytes_.fetch_add(kSliceBytes);
-        offset < memory->mapping_.size()) {
-      release_slice(memory->mapping_, offset);
-      return true;
-    }
-  }
-  return false;
-}
-
 bool SharedMemory::is_mapping_of(const FileDescriptor& file, FileRange range) const {
   struct stat mapped{};
   struct stat other{};

@@ -25,10 +25,6 @@ class SharedMemory {
   SharedMemory& operator=(const SharedMemory&) = delete;
   ~SharedMemory();
 
-  // Drops the page-table entries of a slice of the process's mappings, which stay usable. Returns
-  // false once it has visited them all. Thread-safe.
-  static bool release_next_slice();
-
   MutableBytes get_bytes() const { return bytes_; }
   bool is_mapping_of(const FileDescriptor& file, FileRange range) const;
   bool has_faulted() const {
@@ -45,7 +41,6 @@ class SharedMemory {
   FileRange range_;
   MutableBytes mapping_;  // The whole pages that contain `bytes_`.
   MutableBytes bytes_;
-  std::atomic<size_t> released_bytes_ = 0;
   volatile std::sig_atomic_t has_faulted_ = 0;
   SharedMemory* next_;  // In the list of all mappings.
 };
