@@ -117,7 +117,7 @@ bool Simulation::check_progress() {
 bool Simulation::converge_cluster() {
   return poll_until_resolved([this]() -> std::string {
     metadata_loss_.resolve_unseen_stores(operator_);
-    wait_resolver_.resolve_waits();
+    wait_resolver_.resolve_waits(/*may_remove_host=*/!metadata_loss_.is_pending());
     if (metadata_loss_.is_pending()) return "the metadata is not recovered";
     if (operator_.get_pending_count() == 0) send_recovery_commands();
     if (snapshot_client_.get_pending_count() > 0) return "a snapshot command or read is pending";

@@ -57,14 +57,14 @@ bool WaitResolver::lacks_witnesses(const proto::VolumeRecord& record) const {
          }) < record.witness_quorum();
 }
 
-void WaitResolver::resolve_waits() {
+void WaitResolver::resolve_waits(bool may_remove_host) {
   if (removed_host_ != nullptr) return continue_removal();
   const Duration now = cluster_.environment.scheduler.get_time();
   const auto observe_volume = [&](const proto::VolumeRecord& record, bool is_waiting) {
     Duration& start_time = wait_start_times_.try_emplace(record.id(), now).first->second;
     if (is_waiting && now < start_time + kOperatorDelay) return;
     start_time = now;
-    if (is_waiting) resolve_wait(record);
+    if (is_waiting) resolve_wait(record, may_remove_host);
   };
   for (const MonitoredVolume* volume : cluster_.monitor.list_live_volumes())
     observe_volume(volume->record, lacks_seal(volume->record) || lacks_witnesses(volume->record));
@@ -78,7 +78,7 @@ void WaitResolver::resolve_waits() {
   }
 }
 
-void WaitResolver::resolve_wait(const proto::VolumeRecord& record) {
+void WaitResolver::resolve_wait(const proto::VolumeRecord& record, bool may_remove_host) {
   if (removed_host_ != nullptr) return;
   for (const proto::Member& member : record.members()) {
     if (!is_host_lost(member)) continue;
@@ -88,7 +88,7 @@ void WaitResolver::resolve_wait(const proto::VolumeRecord& record) {
     ++cluster_.environment.counters["host: replaced to end a wait"];
     return host.replace_host();
   }
-  if (!lacks_witnesses(record) || cluster_.hosts.size() == kCopyCount) return;
+  if (!may_remove_host || !lacks_witnesses(record) || cluster_.hosts.size() == kCopyCount) return;
   const auto is_lost_witness = [&](const proto::Member& member) {
     return is_possible_witness(record, member) && is_store_lost(member);
   };

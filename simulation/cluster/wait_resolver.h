@@ -14,8 +14,9 @@ class WaitResolver {
   WaitResolver(Cluster& cluster, Operator& cluster_operator)
       : cluster_(cluster), operator_(cluster_operator) {}
 
-  // Call periodically once the faults have stopped.
-  void resolve_waits();
+  // Call periodically once the faults have stopped. A recovery of the metadata needs every host
+  // that is not lost, so `may_remove_host` is false while one is pending.
+  void resolve_waits(bool may_remove_host = true);
   bool is_removing(const Host& host) const { return removed_host_ == &host; }
 
  private:
@@ -23,7 +24,7 @@ class WaitResolver {
   bool is_store_lost(const proto::Member& member) const;
   bool lacks_seal(const proto::VolumeRecord& record) const;
   bool lacks_witnesses(const proto::VolumeRecord& record) const;
-  void resolve_wait(const proto::VolumeRecord& record);
+  void resolve_wait(const proto::VolumeRecord& record, bool may_remove_host);
   // Runs `host remove` while `host` is down, and later adds it again.
   void remove_host(Host& host);
   void continue_removal();
