@@ -39,6 +39,13 @@ class PartLayout {
   uint64_t misalignment_bytes_ = 0;
 };
 
+// A ring's stop, and so a migration's pause, waits for the requests in flight. A discard takes
+// about 1 microsecond for each chunk, so this limits them to 4 GiB. The others stay in the ring.
+uint64_t get_cost_bytes(const BlockRequest& block, uint64_t length_bytes) {
+  constexpr uint64_t kZeroCostDivisor = 128;
+  return block.has_payload() ? length_bytes : length_bytes / kZeroCostDivisor;
+}
+
 CommittedRangeTable::RequestKey get_request_key(const RequestExecutor::Listener& listener,
                                                 const DescriptorChain& chain) {
   return {static_cast<uint16_t>(listener.get_queue_index()), chain.head_index};
@@ -143,7 +150,7 @@ RequestExecutor::Progress RequestExecutor::submit_next_part(RequestSlot slot) {
 void RequestExecutor::submit_part(Part part, Buffer write_data) {
   const BlockRequest block = requests_[part.request_slot].block;
   const uint64_t offset_bytes = block.offset_bytes + part.offset_bytes;
-  if (block.has_payload()) bytes_in_flight_ += part.length_bytes;
+  bytes_in_flight_ += get_cost_bytes(block, part.length_bytes);
   if (block.is_mutation()) {
     ++mutations_in_flight_;
     context_.announce_mutation();
@@ -165,7 +172,7 @@ void RequestExecutor::submit_part(Part part, Buffer write_data) {
 void RequestExecutor::handle_device_completion(SlotPool<Part>::Slot slot, IoError error) {
   const Part part = parts_.remove(slot);
   Request& request = requests_[part.request_slot];
-  if (request.block.has_payload()) bytes_in_flight_ -= part.length_bytes;
+  bytes_in_flight_ -= get_cost_bytes(request.block, part.length_bytes);
   if (request.block.is_mutation()) {
     --mutations_in_flight_;
     if (is_abandoned_) --context_.orphaned_mutation_count;

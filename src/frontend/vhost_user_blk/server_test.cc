@@ -252,6 +252,20 @@ TEST_F(VhostLargeRequestTest, RecoveredWritesBlockReadsUntilTheyCompleteOrTheirC
   device.resume();
 }
 
+// P18
+TEST_F(VhostLargeRequestTest, LimitsTheDiscardedBytesInFlight) {
+  const ZeroRange range{0, 32 * kMiB / kSectorBytes};
+  copy_bytes(view_struct(range), &client.memory.bytes[kDataAddress]);
+  device.is_paused = true;
+  for (uint16_t slot = 0; slot < 200; ++slot)
+    submit_request(slot, Command::kDiscard, 0, {{kDataAddress, sizeof range}});
+  server.run_iterations();
+  EXPECT_EQ(device.get_pending_count(), 4 * kGiB / (32 * kMiB));
+  device.error = IoError::kNotOwner;  // Skips the zeroing.
+  device.resume();
+  EXPECT_EQ(take_completed_slots().size(), 200);
+}
+
 // G88: the reads may wait for that write.
 TEST_F(VhostLargeRequestTest, ClosedConnectionsWithReadsDelayNoPartOfAWrite) {
   device.is_paused = true;
