@@ -9,6 +9,11 @@ constexpr Duration kProbeInterval = 500ms;
 // A database's rate and a margin. Below it, holding requests back only turns the queue that others
 // cause into a longer one in the guest.
 constexpr double kGuaranteedBytesPerSecond = 96 * kMiB;
+// If the bottleneck is slower than the guarantees' sum, they raise the latency, and so the windows,
+// without bound. So larger requests than a database's page get a proportionally lower rate, and a
+// higher latency ends the guarantee. See journal/bad-links.md.
+constexpr uint64_t kDatabasePageBytes = 16 * kKiB;
+constexpr Duration kMaxGuaranteeLatency = 20ms;
 constexpr int kProbeSampleCount = 6;
 // Limits the probes' share of the rounds on a slow device.
 constexpr uint64_t kMinRoundCountBetweenProbes = 32;
@@ -22,7 +27,8 @@ bool DelayWindow::admit_request(uint64_t bytes_in_flight) {
   return is_admitted;
 }
 
-void DelayWindow::record_start(uint64_t bytes_in_flight) {
+void DelayWindow::record_start(uint64_t bytes_in_flight, uint64_t size_bytes) {
+  mean_request_bytes_ = (15 * mean_request_bytes_ + size_bytes) / 16;
   round_.peak_bytes = std::max(round_.peak_bytes, bytes_in_flight);
 }
 
@@ -30,6 +36,12 @@ void DelayWindow::record_completion(Instant start_time, Instant now) {
   round_.total_latency += now - start_time;
   ++round_.completion_count;
   if (start_time >= round_.start_time) finish_round(std::exchange(round_, {.start_time = now}));
+}
+
+uint64_t DelayWindow::get_guaranteed_bytes(Duration latency) const {
+  if (latency > kMaxGuaranteeLatency) return 0;
+  return static_cast<uint64_t>(kGuaranteedBytesPerSecond * convert_to_seconds(latency)) *
+         kDatabasePageBytes / std::max(mean_request_bytes_, kDatabasePageBytes);
 }
 
 void DelayWindow::finish_round(const Round& round) {
@@ -54,8 +66,7 @@ void DelayWindow::finish_round(const Round& round) {
     const double factor = std::clamp(latency_factor_ * base_latency_ / latency, 0.5, 1.5);
     target_bytes = static_cast<uint64_t>(factor * static_cast<double>(window_bytes_));
   }
-  const auto guaranteed_bytes =
-      static_cast<uint64_t>(kGuaranteedBytesPerSecond * convert_to_seconds(latency));
+  const uint64_t guaranteed_bytes = get_guaranteed_bytes(latency);
   window_bytes_ = std::clamp((3 * window_bytes_ + std::max(target_bytes, guaranteed_bytes)) / 4,
                              kMinBytes, kMaxBytes);
 }

@@ -23,7 +23,7 @@ class DelayWindow {
       : loop_(loop), latency_factor_(latency_factor) {}
 
   bool admit_request(uint64_t bytes_in_flight);
-  void record_start(uint64_t bytes_in_flight);
+  void record_start(uint64_t bytes_in_flight, uint64_t size_bytes);
   void record_completion(Instant start_time, Instant now);
 
  private:
@@ -35,6 +35,7 @@ class DelayWindow {
     bool has_refused_request = false;
   };
 
+  uint64_t get_guaranteed_bytes(Duration latency) const;
   void finish_round(const Round& round);
   void schedule_probe(const Round& round);
 
@@ -42,6 +43,7 @@ class DelayWindow {
   const double latency_factor_;
   uint64_t window_bytes_ = kIdleBytes;
   Duration base_latency_{};  // Zero until it is measured.
+  uint64_t mean_request_bytes_ = 0;
   Round round_;
   uint64_t previous_peak_bytes_ = 0;
   uint64_t round_count_ = 0;      // Since the last probe.

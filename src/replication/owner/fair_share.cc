@@ -10,7 +10,7 @@ bool FairShare::admit_request(Direction direction, uint64_t bytes_in_flight) {
 
 void FairShare::record_start(Direction direction, uint64_t bytes_in_flight, uint64_t size_bytes) {
   if (direction == Direction::kWrite) write_budget_.consume_bytes(size_bytes);
-  get_window(direction).record_start(bytes_in_flight);
+  get_window(direction).record_start(bytes_in_flight, size_bytes);
 }
 
 }  // namespace remora

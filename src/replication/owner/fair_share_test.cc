@@ -15,9 +15,11 @@ struct Bottleneck {
 
   Duration latency{};
   Instant idle_time;
+  Duration service_time = kServiceTime;
+  uint64_t request_bytes = kBlockBytes;
 };
 
-// Always has a 4 KiB read waiting.
+// Always has a read waiting.
 class SaturatingVolume {
  public:
   SaturatingVolume(EventLoop& loop, Bottleneck& bottleneck)
@@ -32,13 +34,13 @@ class SaturatingVolume {
   void start_requests() {
     share_.record_sharing();
     for (; share_.admit_request(Direction::kRead, bytes_in_flight_);
-         bytes_in_flight_ += kBlockBytes) {
-      share_.record_start(Direction::kRead, bytes_in_flight_, kBlockBytes);
+         bytes_in_flight_ += bottleneck_.request_bytes) {
+      share_.record_start(Direction::kRead, bytes_in_flight_, bottleneck_.request_bytes);
       const Instant start_time = loop_.get_time();
       bottleneck_.idle_time =
-          std::max(bottleneck_.idle_time, start_time) + Bottleneck::kServiceTime;
+          std::max(bottleneck_.idle_time, start_time) + bottleneck_.service_time;
       loop_.start_timer(bottleneck_.idle_time + bottleneck_.latency, [this, start_time] {
-        bytes_in_flight_ -= kBlockBytes;
+        bytes_in_flight_ -= bottleneck_.request_bytes;
         ++completion_count;
         total_latency += loop_.get_time() - start_time;
         share_.record_completion(Direction::kRead, start_time, loop_.get_time());
@@ -96,6 +98,21 @@ TEST_F(FairShareTest, KeepsADatabaseRateWhileOthersDelayIt) {
   volume.completion_count = 0;
   scheduler.run_for(1s);
   EXPECT_GT(volume.completion_count, 20'000);
+}
+
+TEST_F(FairShareTest, KeepsTheQueueShortAtABottleneckBelowTheGuaranteedRate) {
+  // Both serve about 60 MiB/s. The smallest windows of three volumes fill 6 and 3 ms.
+  for (const auto& [request_bytes, service_time, max_latency] :
+       {std::tuple<uint64_t, Duration, Duration>(128 * kKiB, 2ms, 15ms), {4 * kKiB, 64us, 25ms}}) {
+    Bottleneck bottleneck{.service_time = service_time, .request_bytes = request_bytes};
+    std::deque<SaturatingVolume> volumes;
+    for (int index = 0; index < 3; ++index) volumes.emplace_back(process, bottleneck);
+    scheduler.run_for(20s);
+    for (const SaturatingVolume& volume : volumes)
+      EXPECT_LT(volume.total_latency / volume.completion_count / 1us, max_latency / 1us);
+    process.crash();
+    process.restart();
+  }
 }
 
 class DelayWindowTest : public FairShareTest,
