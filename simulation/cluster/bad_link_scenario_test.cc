@@ -112,6 +112,16 @@ TEST_P(BadLinkScenarioTest, OwnerThatLosesAnyTwoMembersContinuesWithin100Millise
   }
 }
 
+TEST_P(BadLinkScenarioTest, RemovalSuspendsNoMemberThatWritesNeed) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  partition_hosts({owner}, {first_peer});
+  simulation->get_operator().set_draining(spare->get_name(), true);
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_TRUE(run_request(*owner, RequestKind::kWrite, 100ms)) << "index=" << index;
+    ASSERT_TRUE(simulation->run_for(50ms));
+  }
+}
+
 TEST_P(BadLinkScenarioTest, SwitchoverWithPacketLossAwaitsNoRetransmissionTimeout) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   for (const auto& host : cluster->hosts) get_fabric().set_loss_probability(host->get_name(), 0.02);

@@ -77,8 +77,8 @@ void Membership::start_removal(const proto::ChangeMembersRequest& request, Statu
   removal_ = Removal{
       .id = ReplicaId(request.removed_replica_id()), .request = request, .done = std::move(done)};
   removal_timer_.start(kRemovalTimeout, [this] { finish_removal(make_incomplete_error()); });
-  if (!does_removal_lower_quorum()) return suspend_removed_member();
-  submit_shrinking_flag(true);
+  removal_->round = heartbeats_.start_round();
+  if (does_removal_lower_quorum()) submit_shrinking_flag(true);
 }
 
 bool Membership::does_removal_lower_quorum() const {
@@ -115,6 +115,14 @@ void Membership::suspend_removed_member() {
 void Membership::advance_removal() {
   if (removal_->is_swap_submitted) return;
   if (!removal_->is_member_suspended) {
+    // Writes would wait until the timeout if the member were one of only three that answer.
+    if (!links_.has_quorum([this](const MemberLink& link) {
+          return link.address.replica_id != removal_->id &&
+                 link.session.report_round >= removal_->round;
+        })) {
+      return;
+    }
+    if (!does_removal_lower_quorum()) return suspend_removed_member();
     removal_->may_lower_quorum = writer_.is_idle() && witnesses_.may_lower_quorum();
     if (removal_->may_lower_quorum) suspend_removed_member();
     return;
