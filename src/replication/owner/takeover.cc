@@ -51,7 +51,7 @@ bool Takeover::is_missing(const MemberLink& link) const {
 bool Takeover::has_enough_replies() const {
   std::set<std::string_view> counted_hosts;
   std::set<std::string_view> missing_hosts;
-  int suspect_count = 0;
+  std::set<std::string_view> suspect_hosts;
   bool has_confirmed_reply = false;
   bool can_missing_member_reply = false;
   for (const auto& link : links_) {
@@ -63,9 +63,13 @@ bool Takeover::has_enough_replies() const {
       can_missing_member_reply |=
           !is_store_lost(*link) && !ignored_members_.contains(id) && !link->is_abandoned;
     } else {
-      if (!link->session.report->is_intact) ++suspect_count;
+      if (!link->session.report->is_intact) suspect_hosts.insert(link->member.host());
       has_confirmed_reply |= !link->session.report->is_unconfirmed;
     }
+  }
+  int suspect_count = 0;
+  for (const std::string_view host : suspect_hosts) {
+    if (!missing_hosts.contains(host)) ++suspect_count;
   }
   // Only a trusted reply can show that a record with fewer than three counted members is outdated.
   const auto missing_limit = std::min<ptrdiff_t>(kCopyCount, std::ssize(counted_hosts));
