@@ -88,6 +88,9 @@ bool Simulation::check_recovery() {
 }
 
 bool Simulation::check_progress() {
+  // A member is not usable while its connection is still stalled.
+  if (!run_for(environment_.fabric.find_last_arrival_time() - environment_.scheduler.get_time()))
+    return false;
   for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
     if (!converge_cluster()) return false;
     Guest* guest = cluster_.find_guest(*volume);

@@ -26,6 +26,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void delay_input(const std::string& process_name, Duration delay);
   // Delivers what a blocked link held back.
   void retransmit();
+  Duration get_last_arrival_time() const {
+    return std::max(ends_[0].last_arrival_time, ends_[1].last_arrival_time);
+  }
   void handle_crash(const Process& process, CrashKind kind);
 
  private:

@@ -84,6 +84,13 @@ void NetworkFabric::abort_streams(const std::string& source, const std::string& 
   }
 }
 
+Duration NetworkFabric::find_last_arrival_time() {
+  Duration time = scheduler_.get_time();
+  for (const auto& connection : list_connections())
+    time = std::max(time, connection->get_last_arrival_time());
+  return time;
+}
+
 void NetworkFabric::stall_streams(const std::string& source, const std::string& destination,
                                   Duration delay) {
   for (const auto& connection : list_connections()) {

@@ -63,6 +63,8 @@ class NetworkFabric {
   void abort_streams(const std::string& source, const std::string& destination);
   // What the existing streams send from now on arrives after `delay`, so new streams overtake them.
   void stall_streams(const std::string& source, const std::string& destination, Duration delay);
+  // Returns when every stall and queue of the existing streams has ended.
+  Duration find_last_arrival_time();
 
  private:
   friend class SimulatedNetwork;
