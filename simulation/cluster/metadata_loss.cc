@@ -296,9 +296,11 @@ bool MetadataLoss::accept_current_attachments(const proto::RecoveryReport& repor
     const bool is_data_current = entry.missing_proof().is_data_current();
     ++environment_.counters[is_data_current ? "record: unproven attachment" : "record: unproven"];
     const MonitoredVolume& volume = cluster_.monitor.get_volume(entry.name());
-    if (!is_partial_ && (is_data_current || report.unsurveyed_hosts().empty()) &&
-        !volume.ownership.is_fenced_by_command(AttachmentId(volume.record.attachment().id()))) {
+    if (is_partial_ || (!is_data_current && !report.unsurveyed_hosts().empty())) continue;
+    if (!volume.ownership.is_fenced_by_command(AttachmentId(volume.record.attachment().id()))) {
       accepted_volumes_.insert(entry.name());
+    } else if (!is_data_current) {
+      has_unacceptable_volume_ = true;
     }
   }
   return accepted_volumes_.size() > previous_count;

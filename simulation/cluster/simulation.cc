@@ -80,7 +80,12 @@ bool Simulation::run_faults() {
 
 bool Simulation::check_recovery() {
   cluster_.parameters.workload.is_running = false;
-  if (!converge_cluster() || !check_guest_reads() || !check_copies()) return false;
+  if (!converge_cluster()) return false;
+  if (metadata_loss_.has_unacceptable_volume()) {
+    ++environment_.counters["record: unproven with a fenced attachment"];
+    return false;
+  }
+  if (!check_guest_reads() || !check_copies()) return false;
   for (const auto& host : cluster_.hosts) {
     for (const auto& device : host->get_devices()) device->check_store_id();
   }
@@ -119,6 +124,7 @@ bool Simulation::check_progress() {
 
 bool Simulation::converge_cluster() {
   return poll_until_resolved([this]() -> std::string {
+    if (metadata_loss_.has_unacceptable_volume()) return "";
     metadata_loss_.resolve_unseen_stores(operator_);
     wait_resolver_.resolve_waits(/*may_remove_host=*/!metadata_loss_.is_pending());
     if (metadata_loss_.is_pending()) return "the metadata is not recovered";
