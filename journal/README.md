@@ -20,6 +20,9 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [witnesses](witnesses.md): Membership changes that need no trust in etcd.
 - [lease-margin](lease-margin.md): The read lease's margin for slewed clocks.
 - [restart-evidence](restart-evidence.md): Proving that a restarted replica was not rolled back.
+- [bad-links](bad-links.md): Probes before a change of owner, partial partitions, packet loss and saturated links.
+- [crash-with-guest-memory](crash-with-guest-memory.md): A crash whose stall does not grow with the guests' memory.
+- [simulator-triage](simulator-triage.md): Failing seeds after the witness redesign, by cause.
 - [fence-as-takeover](fence-as-takeover.md): Fencing a source without ending its destination's guest.
 - [command-tokens](command-tokens.md): Revoking a swap that a failed command has sent.
 - [replica-reuse](replica-reuse.md): Repairing into a retained replica.

@@ -1,0 +1,26 @@
+# Failing seeds after the witness redesign
+
+The simulator stage failed after fills began to carry versions, volume loops became movable, the witness quorum changed and the page log
+was added. All four were suspected of losing data. About 51,000 seeds had 16 failures, and 36,000 more with link faults had 5.
+The one loss came from none of the four. A seed reproduces only on its commit, so product faults became scenarios or unit tests.
+
+| Seeds | Violation | Cause | In |
+|---|---|---|---|
+| 50892 | **An acknowledged write lost** | After a recovery, a host's first watermark omitted an unmounted store, which then counted as lost ([G21](bugs/G21-first-watermark.md)). | Product |
+| 846 and 8 more | A takeover waits | A replica that was created after its host's restart never counted as [intact](restart-evidence.md). | Product |
+| 30819 | A takeover waits | A fill passed a damaged block's version on. Both members then counted as silent, so a rolled-back store was never formatted. | Product |
+| 24434 | A takeover waits | Two restarted members on one host counted as two hosts. | Product |
+| 36529 | No progress with three members | A removal suspended one of the three until its timeout of 2 s. | Product |
+| 25023, 46159, 49256 | Fewer than three copies | A recovery that accepts a volume unlists destroyed members, which the checker had counted. | Checker |
+| 18876 | A deletion undone | A host claimed the volume in a rolled-back etcd, at a higher revision than the deletion's. It may have served, so the recovery rightly keeps it. | Checker |
+| 27062 | Stored data unreadable | The check ran before the owner had learned of its own resize. | Convergence |
+| 35413 | No progress with three members | One of the three still had a stalled connection. | Check |
+| 44011, 11339 | No convergence | The operator undrained a host that it was removing, or stopped one that a recovery needed. | Operator |
+| 28005 | No recovery | Two of three stores and etcd were lost, and the remaining record named a fenced attachment. The operator refuses to accept that, so the seed now ends early and is counted. | Operator |
+
+## Wrong guesses
+
+- For 25023, I first made the operator withdraw its acceptance after a further loss. Two more seeds showed acceptances that were current.
+  The checker now counts a destroyed member that such a recovery removes, only until the listed members have three copies again.
+- 50892 reported the same violation as those three, and I nearly filed it with them. Its record had `last_end=1` beside an acknowledged sequence 2.
+- The first fix of 50892 waited for every directory that could not be opened yet, including those whose label was readable. A unit test refuted that.
