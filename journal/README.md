@@ -49,6 +49,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 
 - [placement-per-volume](placement-per-volume.md): Placing whole volumes in distinct domains.
 - [placement-control-loop](placement-control-loop.md): One planner for locality, repair and drains.
+- [zones](zones.md): Letting all copies follow a VM that moves far away.
 - [maintenance-and-balance](maintenance-and-balance.md): Maintenance grants, patch plans, admission and balance.
 - [step-pacing](step-pacing.md): The latency of commands during many drains.
 - [overfull-cluster](overfull-cluster.md): A cluster that is fuller than the sizing rule allows.
