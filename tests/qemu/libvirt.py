@@ -97,8 +97,8 @@ class LibvirtHost(GuestShell):
             raise CommandError(result.stderr)
         return result.stdout.strip()
 
-    def run_domain_command(self, command: str, *arguments: str) -> str:
-        return self.run_virsh(command, DOMAIN_NAME, *arguments)
+    def run_domain_command(self, command: str, *arguments: str, stdin: str = "") -> str:
+        return self.run_virsh(command, DOMAIN_NAME, *arguments, stdin=stdin)
 
     def is_running(self) -> bool:
         return DOMAIN_NAME in self.run_virsh("list", "--name", "--state-running").split()
@@ -144,6 +144,15 @@ class LibvirtHost(GuestShell):
                         "env", f"PATH={self._directory}/bin:/usr/bin", "remora", "libvirt-hook",
                         "record", "--pid-directory", self._directory / "state"],
                        input=self.run_domain_command("dumpxml"), text=True, check=True)
+
+    def change_volume(self, command: str, volume_name: str) -> None:
+        """Runs `remora domain add-volume` or `remove-volume`."""
+        result = subprocess.run(
+            [*self._make_nsenter_command(), "env", f"PATH={self._directory}/bin:/usr/bin", "remora",
+             "domain", command, DOMAIN_NAME, volume_name, "--pid-directory",
+             self._directory / "state"], capture_output=True, text=True, timeout=TIMEOUT_S)
+        if result.returncode != 0:
+            raise CommandError(result.stderr)
 
     def hide_processes(self) -> None:
         """Sets hidepid=2 on the /proc of this host's private mount and PID namespaces."""

@@ -86,7 +86,31 @@ absl::Status remove_incoming_lists(const StartedDomain& started) {
   return absl::OkStatus();
 }
 
+AttachmentIds list_linked_ids(const LibvirtLinks& links) {
+  AttachmentIds ids;
+  for (const std::string& volume : links.list_claimed_volumes()) {
+    if (const uint64_t id = links.get_attachment_id(volume)) ids[volume] = id;
+  }
+  return ids;
+}
+
+absl::StatusOr<AttachmentIds> read_no_writer_ids(const AttachmentIds& /*attachment_ids*/) {
+  return AttachmentIds();
+}
+
 }  // namespace
+
+// Concurrent writers need no lock: the last write is followed by a comparison with the links.
+absl::Status write_metadata(const StartedDomain& started, const WriterIdReader& read_writer_ids) {
+  while (true) {
+    const AttachmentIds ids = list_linked_ids(started.links);
+    REMORA_ASSIGN_OR_RETURN(const AttachmentIds writer_ids, read_writer_ids(ids));
+    if (started.qemu.wait_for_exit(0s)) return absl::AbortedError("the domain's QEMU has exited");
+    REMORA_RETURN_IF_ERROR(
+        started.virsh.set_metadata(started.domain.uuid, format_metadata(ids, writer_ids)));
+    if (list_linked_ids(started.links) == ids) return absl::OkStatus();
+  }
+}
 
 // `virsh metadata` waits for libvirt's job, so it usually precedes the user's next command.
 absl::Status follow_domain_start(const StartedDomain& started) {
@@ -99,12 +123,9 @@ absl::Status follow_domain_start(const StartedDomain& started) {
     ids[volume] = started.links.get_attachment_id(volume);
     has_source |= started.links.get_source_attachment_id(volume) != 0;
   }
-  const auto write_metadata = [&](const AttachmentIds& writer_ids) {
-    if (qemu.wait_for_exit(0s)) return absl::AbortedError("the domain's QEMU has exited");
-    return started.virsh.set_metadata(domain.uuid, format_metadata(ids, writer_ids));
-  };
   if (has_source) {
-    REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, [&] { return write_metadata({}); }));
+    REMORA_RETURN_IF_ERROR(
+        retry_until_exit(qemu, [&] { return write_metadata(started, read_no_writer_ids); }));
     bool has_nbd_guest_run = false;
     const auto complete_volumes = [&] {
       if (!has_nbd_guest_run && !domain.nbd_sockets.empty())
@@ -115,10 +136,15 @@ absl::Status follow_domain_start(const StartedDomain& started) {
     REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, complete_volumes, /*max_delay=*/1s));
   }
   const auto write_writer_ids = [&]() -> absl::Status {
-    const auto writer_ids = read_previous_writer_ids(started.cluster_directory, ids);
-    if (writer_ids.ok() || !has_source)
-      REMORA_RETURN_IF_ERROR(write_metadata(writer_ids.value_or(AttachmentIds())));
-    return writer_ids.status();
+    absl::Status read_status;
+    REMORA_RETURN_IF_ERROR(write_metadata(
+        started, [&](const AttachmentIds& linked_ids) -> absl::StatusOr<AttachmentIds> {
+          auto writer_ids = read_previous_writer_ids(started.cluster_directory, linked_ids);
+          read_status = writer_ids.status();
+          if (has_source) return writer_ids;
+          return writer_ids.value_or(AttachmentIds());
+        }));
+    return read_status;
   };
   REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, write_writer_ids));
   return retry_until_exit(qemu, [&] { return remove_incoming_lists(started); });

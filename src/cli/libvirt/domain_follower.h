@@ -2,6 +2,8 @@
 // finishes them.
 #pragma once
 
+#include <functional>
+
 #include "cli/libvirt/libvirt_links.h"
 #include "cli/libvirt/libvirt_xml.h"
 #include "cli/libvirt/virsh_proxy.h"
@@ -17,6 +19,12 @@ struct StartedDomain {
   const Process& qemu;
   const VirshProxy& virsh;
 };
+
+using WriterIdReader = std::function<absl::StatusOr<AttachmentIds>(const AttachmentIds&)>;
+
+// Names the attachments of all linked volumes in the domain's metadata, with their previous
+// writers.
+absl::Status write_metadata(const StartedDomain& started, const WriterIdReader& read_writer_ids);
 
 // Sets the domain's metadata. After a migration, it also completes the switchovers once the guest
 // runs, and kills QEMU if the source has kept a volume. Returns when that is done, or QEMU exits.

@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/status_macros.h"
 #include "cli/libvirt/background_process.h"
 #include "cli/libvirt/start_watcher.h"
@@ -16,13 +18,19 @@ namespace fs = std::filesystem;
 
 using Listeners = std::map<fs::path, FileDescriptor>;  // By socket path.
 
+constexpr Duration kUnplugCheckInterval = 10s;
+
 // Also returns if `virsh` fails, so that another monitor can replace this one.
 void answer_queries(const LibvirtDomain& domain, const Process& qemu, const VirshProxy& virsh,
                     const Listeners& listeners) {
   std::vector<pollfd> descriptors{{qemu.get_pidfd(), POLLIN, 0}};
   for (const auto& [path, listener] : listeners) descriptors.push_back({listener.get(), POLLIN, 0});
-  while (!qemu.wait_for_exit(0s)) {
-    wait_until_readable(descriptors, 1h);
+  const auto is_linked = [](const auto& listener) {
+    std::error_code error;
+    return fs::exists(listener.first, error) || error;
+  };
+  while (!qemu.wait_for_exit(0s) && std::ranges::any_of(listeners, is_linked)) {
+    wait_until_readable(descriptors, kUnplugCheckInterval);
     std::vector<FileDescriptor> connections;
     for (const auto& [path, listener] : listeners) {
       FileDescriptor connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));

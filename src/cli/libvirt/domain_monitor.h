@@ -9,7 +9,8 @@
 
 namespace remora::cli {
 
-// The monitor exits with `qemu`. Does nothing if the domain has one, or has no status file.
+// The monitor serves the volumes that have none, and exits with `qemu` or once all are unplugged.
+// Does nothing if there is no such volume, or the domain has no status file.
 // The caller must have only one thread, and no other VirshProxy, which the monitor would inherit.
 absl::Status start_domain_monitor(const LibvirtDomain& domain, const LibvirtLinks& links,
                                   const std::filesystem::path& status_path, const Process& qemu,

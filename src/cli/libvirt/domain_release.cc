@@ -43,8 +43,8 @@ absl::Status release_pending_volumes(GuestExit& guest_exit, const LibvirtLinks& 
 
 }  // namespace
 
-absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& links) {
-  const std::set<std::string> volumes = links.list_claimed_volumes();
+absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& links,
+                                     const std::set<std::string>& volumes) {
   for (const std::string& volume : volumes) {
     guest_exit.set_attachment_ids(volume, links.get_attachment_id(volume),
                                   links.get_source_attachment_id(volume));

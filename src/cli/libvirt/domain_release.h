@@ -6,8 +6,10 @@
 
 namespace remora::cli {
 
-// Releases the domain's claimed volumes, and removes the claims. After an error, a background
-// process repeats the release of each volume until it succeeds, or a domain claims that volume.
-absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& links);
+// Releases volumes that the domain has claimed, and removes the claims. After an error, a
+// background process repeats the release of each volume until it succeeds, or a domain claims that
+// volume.
+absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& links,
+                                     const std::set<std::string>& volumes);
 
 }  // namespace remora::cli

@@ -1,6 +1,5 @@
 #include "cli/libvirt/libvirt_hook.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -8,8 +7,8 @@
 #include <iterator>
 #include <thread>
 
-#include "cli/client/nbd_writer.h"
 #include "cli/libvirt/background_process.h"
+#include "cli/libvirt/domain_attachment.h"
 #include "cli/libvirt/domain_follower.h"
 #include "cli/libvirt/domain_metadata.h"
 #include "cli/libvirt/domain_monitor.h"
@@ -22,94 +21,18 @@
 #include "cli/libvirt/mirror_watcher.h"
 #include "cli/libvirt/parallel_volumes.h"
 #include "cli/libvirt/start_watcher.h"
-#include "config/daemon_config.h"
-#include "rpc/call_failure.h"
 
 namespace remora::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-using Deadline = std::chrono::steady_clock::time_point;
 using enum LibvirtLinks::IncomingMark;
 
 // How long an incoming migration waits for the takeover with which a repair or drain begins.
 constexpr Duration kTakeoverTimeout = 10s;
 // Lets the follower's `virsh metadata` reach libvirtd before `virsh start` returns.
 constexpr Duration kFollowerStartDelay = 150ms;
-
-absl::StatusOr<std::string> load_host_name(const fs::path& cluster_directory) {
-  REMORA_ASSIGN_OR_RETURN(const auto config, load_node_config(cluster_directory / "node.toml"));
-  return config.node.host_name;
-}
-
-// libvirt's virPidFileBuildPath() escapes the name as XML. The status file and the log do not.
-std::string get_pid_path(const std::string& pid_directory, const std::string& domain_name) {
-  const std::string escaped_name = absl::StrReplaceAll(
-      domain_name,
-      {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}, {"'", "&apos;"}});
-  return fmt::format("{}/{}.pid", pid_directory, escaped_name);
-}
-
-bool is_transient_error(const absl::Status& status) {
-  return rpc::is_transient_error(status) || has_reason(status, rpc::kHostUnreachable);
-}
-
-// At a boot, libvirt can start a domain before the daemon or the rest of the cluster is up.
-absl::Status retry_transient_errors(Deadline deadline,
-                                    const std::function<absl::Status()>& attempt) {
-  while (true) {
-    absl::Status status = attempt();
-    if (!is_transient_error(status) || Deadline::clock::now() >= deadline) return status;
-    std::this_thread::sleep_for(100ms);
-  }
-}
-
-proto::VirtualMachine make_vm(const LibvirtDomain& domain) {
-  proto::VirtualMachine vm;
-  vm.set_uuid(domain.uuid);
-  vm.set_name(domain.name);
-  vm.set_is_incoming(false);
-  return vm;
-}
-
-template <class Request>
-absl::StatusOr<proto::AttachmentInfo> request_attachment(
-    PlacementClient& client, const rpc::Method<Request, proto::AttachmentInfo>& method,
-    const std::string& volume, const std::string& host, const proto::VirtualMachine& vm,
-    Deadline deadline) {
-  Request request;
-  request.set_name(volume);
-  request.set_host(host);
-  *request.mutable_vm() = vm;
-  absl::StatusOr<proto::AttachmentInfo> attachment;
-  REMORA_RETURN_IF_ERROR(retry_transient_errors(deadline, [&] {
-    attachment = client.call_idempotent(method, request);
-    return attachment.status();
-  }));
-  return attachment;
-}
-
-// After a failure libvirt runs `release`, which undoes the rest, and continues the releases of
-// `unreleased_volumes`.
-template <class Request>
-absl::Status link_volumes(const fs::path& cluster_directory, const std::string& host,
-                          const LibvirtDomain& domain, const proto::VirtualMachine& vm,
-                          const LibvirtLinks& links,
-                          const rpc::Method<Request, proto::AttachmentInfo>& method,
-                          const std::set<std::string>& unreleased_volumes, Deadline deadline) {
-  const auto link_volume = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
-    const auto attachment = request_attachment(client, method, volume, host, vm, deadline);
-    // After any other error, the request may have been applied.
-    const absl::Status& status = attachment.status();
-    if ((absl::IsFailedPrecondition(status) || absl::IsNotFound(status)) &&
-        !is_transient_error(status) && !unreleased_volumes.contains(volume)) {
-      links.remove_claim(volume);
-    }
-    return attachment.ok() ? links.link_sockets(volume, *attachment) : status;
-  };
-  return run_for_each_volume(cluster_directory, domain.volumes, link_volume);
-}
 
 absl::Status check_saved_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
                                 const LibvirtLinks& links, Duration start_timeout) {
@@ -141,14 +64,6 @@ absl::Status check_last_writer(PlacementClient& client, const std::string& volum
       fmt::format("the saved state is older than volume {}: attachment_id={:#x} has written to it "
                   "since the restore began; discard the state, as with `virsh start --force-boot`",
                   volume, writer_id));
-}
-
-// A preparation from before the domain's start names no domain, so its sockets admit their group.
-absl::Status cancel_earlier_preparation(PlacementClient& client, const std::string& volume) {
-  REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
-  if (!attachments.has_destination() || attachments.destination().is_for_domain())
-    return absl::OkStatus();
-  return cancel_migration(client, volume, attachments.destination().attachment_id());
 }
 
 absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
@@ -185,13 +100,13 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
     proto::VirtualMachine vm = make_vm(domain);
     vm.set_is_incoming(true);
     vm.set_source_job_id(source_job_id);
-    REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, vm, links,
-                                        rpc::kPrepareMigration, unreleased_volumes, start_time));
+    REMORA_RETURN_IF_ERROR(
+        link_volumes(cluster_directory, host, domain, vm, links, unreleased_volumes, start_time));
     return links.write_incoming_lists(domain.volumes);
   }
   const Deadline deadline = start_time + start_timeout;
   REMORA_RETURN_IF_ERROR(link_volumes(cluster_directory, host, domain, make_vm(domain), links,
-                                      rpc::kAttachVolume, unreleased_volumes, deadline));
+                                      unreleased_volumes, deadline));
   const auto finish_attach = [&](PlacementClient& client, const std::string& volume) {
     REMORA_RETURN_IF_ERROR(check_last_writer(client, volume, accepted_writers));
     return cancel_earlier_preparation(client, volume);
@@ -199,38 +114,6 @@ absl::Status prepare_domain(const fs::path& cluster_directory, const LibvirtDoma
   return retry_transient_errors(deadline, [&] {
     return run_for_each_volume(cluster_directory, domain.volumes, finish_attach);
   });
-}
-
-// A fenced domain may still run. Its links stay as they are, so it never reaches a new attachment.
-absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
-                           const LibvirtLinks& links, Duration start_timeout) {
-  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
-  const auto record_volume = [&](PlacementClient& client,
-                                 const std::string& volume) -> absl::Status {
-    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
-    const uint64_t attachment_id = links.get_attachment_id(volume);
-    if (attachment_id == 0 || !is_attachment(attachments.owner(), attachment_id)) {
-      return absl::FailedPreconditionError(
-          fmt::format("domain {} does not have the current attachment of volume {}: it was fenced, "
-                      "or is migrating",
-                      domain.name, volume));
-    }
-    REMORA_ASSIGN_OR_RETURN(
-        const auto attachment,
-        request_attachment(client, rpc::kAttachVolume, volume, host, make_vm(domain), Deadline()));
-    absl::Status status = links.reserve_linked_sockets(volume, attachment);
-    // The volume was detached between the two requests, so the second has attached it again.
-    if (absl::IsAborted(status)) {
-      status.Update(end_attachment(client, volume, host,
-                                   parse_attachment_id(get_nbd_socket(attachment.nbd_uri()))));
-    }
-    return status;
-  };
-  const Deadline deadline = Deadline::clock::now() + start_timeout;
-  return run_for_each_volume(
-      cluster_directory, domain.volumes, [&](PlacementClient& client, const std::string& volume) {
-        return retry_transient_errors(deadline, [&] { return record_volume(client, volume); });
-      });
 }
 
 struct DomainProcess {
@@ -279,10 +162,12 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
                             const LibvirtLinks& links) {
   links.remove_incoming_mark();
   links.remove_restore_mark();
+  links.wait_for_hot_plug();
   const std::set<std::string> volumes = links.list_claimed_volumes();
   if (volumes.empty()) return absl::OkStatus();
   const auto host = load_host_name(cluster_directory);
-  if (host.ok()) return release_claimed_volumes({cluster_directory, *host, domain.uuid}, links);
+  if (host.ok())
+    return release_claimed_volumes({cluster_directory, *host, domain.uuid}, links, volumes);
   for (const std::string& volume : volumes) links.remove_claim(volume);
   return host.status();
 }

@@ -9,11 +9,14 @@
 
 namespace remora::cli {
 
-struct LibvirtHookArguments {
-  // libvirt's migrate, restore, prepare, started or release; remora-activate's record.
-  std::string operation;
+struct LibvirtDirectories {
   std::string link_directory = "/run/remora-libvirt";
   std::string pid_directory = "/run/libvirt/qemu";
+};
+
+struct LibvirtHookArguments : LibvirtDirectories {
+  // libvirt's migrate, restore, prepare, started or release; remora-activate's record.
+  std::string operation;
   Duration start_timeout = 90s;
 };
 

@@ -168,6 +168,21 @@ std::set<std::string> LibvirtLinks::list_claimed_volumes() const {
   return volumes;
 }
 
+absl::StatusOr<FileDescriptor> LibvirtLinks::lock_hot_plug() const {
+  create_searchable_directory(directory_);
+  const absl::Status status = create_file(get_hot_plug_path(), "");
+  if (!absl::IsAlreadyExists(status)) REMORA_RETURN_IF_ERROR(status);
+  return lock_file(get_hot_plug_path());
+}
+
+void LibvirtLinks::wait_for_hot_plug() const {
+  if (const auto lock = lock_file(get_hot_plug_path()); lock.ok()) fs::remove(get_hot_plug_path());
+}
+
+fs::path LibvirtLinks::get_hot_plug_path() const {
+  return directory_ / (".hot-plug-" + domain_uuid_);
+}
+
 absl::Status LibvirtLinks::mark_pending_release(const std::string& volume) const {
   return create_file(get_release_path(volume), release_id_);
 }

@@ -6,6 +6,7 @@
 //   DIRECTORY/VOLUME/source      the id of the attachment from which the domain migrated here
 //   DIRECTORY/.incoming-UUID     the domain is arriving by migration
 //   DIRECTORY/.restore-UUID      the volumes' writers that the domain's `restore` has accepted
+//   DIRECTORY/.hot-plug-UUID     locked while the running domain gains or loses a volume
 //   DIRECTORY/.release-VOLUME    a background process repeats the volume's failed release
 //
 // libvirt runs the hooks of one domain in sequence, and those of different domains concurrently.
@@ -64,6 +65,12 @@ class LibvirtLinks {
   void remove_claim(const std::string& volume) const;
   std::set<std::string> list_claimed_volumes() const;
 
+  // The holder must then check that the domain's QEMU runs. If so, its `release` waits for the
+  // lock.
+  absl::StatusOr<FileDescriptor> lock_hot_plug() const;
+  // For `release`. Also removes the lock's file.
+  void wait_for_hot_plug() const;
+
   absl::Status mark_pending_release(const std::string& volume) const;
   // Returns nothing unless the volume still has the mark that this object made.
   std::optional<FileDescriptor> lock_pending_release(const std::string& volume) const;
@@ -85,6 +92,7 @@ class LibvirtLinks {
  private:
   std::filesystem::path get_mark_path() const;
   std::filesystem::path get_restore_mark_path() const;
+  std::filesystem::path get_hot_plug_path() const;
   std::filesystem::path get_release_path(const std::string& volume) const;
   absl::Status create_claim(const std::string& volume) const;
 
