@@ -53,6 +53,7 @@ void add_top_command(CLI::App& app, Arguments& arguments) {
                   [&] { return run_client_command(rank_volumes, arguments, top); });
   add_parsed_option(command, "--host", "HOST", top.host, parse_host_name,
                     "Only the volumes that are attached to this host");
+  add_listing_options(command, top.label_selectors, top.shows_allocated_bytes);
   add_parsed_option(command, "--sort", "KEY", top.key, parse_ranking_key,
                     "requests (default), bytes or latency");
   add_parsed_option(command, "--limit", "N", top.limit, parse_count,

@@ -40,8 +40,8 @@ absl::StatusOr<std::chrono::seconds> parse_validity(const std::string& text) {
 absl::StatusOr<PeerRole> parse_client_role(const std::string& text) {
   const PeerRole role = parse_role_name(text);
   if (role != PeerRole::kNone && role != PeerRole::kHost) return role;
-  return absl::InvalidArgumentError("expected administrator, hypervisor or read-only, found '" +
-                                    text + "'");
+  return absl::InvalidArgumentError(
+      "expected administrator, volume-manager, hypervisor or read-only, found '" + text + "'");
 }
 
 // Returns the option for the certificate, which requires that for the key.
@@ -180,7 +180,7 @@ void add_cluster_commands(CLI::App& app, CommonArguments& common) {
       add_issue_command("client", issue_client, "Write a cluster directory for a client");
   add_name_option(client, "The person or program");
   add_parsed_option(client, "--role", "ROLE", arguments->role, parse_client_role,
-                    "administrator, hypervisor or read-only")
+                    "administrator, volume-manager, hypervisor or read-only")
       ->required();
 
   add_certificate_commands(group, common);

@@ -1,6 +1,7 @@
 #include "cli/volume_command_line.h"
 
 #include "config/sizes.h"
+#include "metadata/labels.h"
 #include "metadata/snapshots.h"
 
 namespace remora::cli {
@@ -14,6 +15,21 @@ absl::StatusOr<uint64_t> parse_iops(const std::string& text) {
 
 absl::StatusOr<std::string> parse_name_prefix(const std::string& text) {
   return text.empty() ? text : parse_volume_name(text);
+}
+
+CLI::Option* add_label_option(CLI::App& command, const char* name, const char* type_name,
+                              std::vector<std::string>& values,
+                              absl::Status (*validate)(std::string_view), const char* description) {
+  return command.add_option(name, values, description)
+      ->type_name(type_name)
+      ->allow_extra_args(name[0] != '-')
+      ->check(
+          [validate](const std::string& text) { return std::string(validate(text).message()); });
+}
+
+absl::Status validate_selector(std::string_view text) {
+  return text.find('=') == text.npos ? metadata::validate_label_key(text)
+                                     : metadata::validate_label(text);
 }
 
 void add_limit_options(CLI::App& command, VolumeArguments& volume) {
@@ -50,6 +66,7 @@ void add_list_command(CLI::App& group, CommonArguments& common, VolumeFilter& fi
   list.add_option("--state", filter.state, "Is in this state")
       ->check(CLI::IsMember(list_state_names()));
   list.add_flag("--degraded", filter.is_degraded, "Has fewer than three online copies");
+  add_listing_options(list, filter.label_selectors, filter.shows_allocated_bytes);
 }
 
 void add_format_option(CLI::App& command, std::string& format) {
@@ -122,6 +139,14 @@ void add_salvage_command(CLI::App& group, CommonArguments& common, SalvageArgume
 
 }  // namespace
 
+void add_listing_options(CLI::App& command, std::vector<std::string>& label_selectors,
+                         bool& shows_allocated_bytes) {
+  add_label_option(command, "--label", "KEY[=VALUE]", label_selectors, validate_selector,
+                   "Has this label. Repeatable");
+  command.add_flag("--allocated", shows_allocated_bytes,
+                   "Show the allocated bytes, which queries each listed volume's hosts");
+}
+
 void add_volume_commands(CLI::App& app, CommonArguments& common,
                          VolumeCommandArguments& arguments) {
   CLI::App& group = *app.add_subcommand("volume", "Create, attach, migrate and inspect volumes");
@@ -144,6 +169,8 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
                     "Such as 512MiB, 2G or plain bytes")
       ->required();
   add_host_option(create, "--host", "Place one copy on this host");
+  add_label_option(create, "--label", "KEY=VALUE", volume.labels, metadata::validate_label,
+                   "Set this label. Repeatable");
   add_limit_options(create, volume);
   add_zones_option(create, volume);
 
@@ -172,6 +199,11 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
   add_zones_option(add_volume_command("place", place_volume, "Choose the zones of the copies"),
                    volume)
       ->required();
+  auto& label = add_volume_command("label", label_volume, "Set or remove labels");
+  add_label_option(label, "LABEL", "KEY=VALUE", volume.labels, metadata::validate_label,
+                   "The labels to set");
+  add_label_option(label, "--remove", "KEY", volume.removed_label_keys,
+                   metadata::validate_label_key, "Remove this label. Repeatable");
   add_image_commands(group, common, arguments.image);
   add_export_command(group, common, arguments.exports);
   CLI::App& merge = add_command(group, common, "merge-export",
@@ -186,9 +218,10 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
   add_host_option(attach, "--host", "The new owner")->required();
   attach.add_flag("--force", volume.is_forced, "Fence the owner if it is another host");
 
-  add_volume_command("detach", detach_volume, "End the attachment")
-      .add_flag("--force", volume.is_forced,
-                "Fence an owner that does not answer, or a running libvirt domain");
+  auto& detach = add_volume_command("detach", detach_volume, "End the attachment");
+  add_host_option(detach, "--host", "Leave the attachment of any other host alone");
+  detach.add_flag("--force", volume.is_forced,
+                  "Fence an owner that does not answer, or a running libvirt domain");
 
   auto& prepare = add_volume_command(
       "prepare-migration", prepare_migration,

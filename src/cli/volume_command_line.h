@@ -17,6 +17,10 @@ struct VolumeCommandArguments {
 };
 
 // Defines `remora volume`. `common` and `arguments` outlive the commands.
+// The options that `volume list` and `top` share.
+void add_listing_options(CLI::App& command, std::vector<std::string>& label_selectors,
+                         bool& shows_allocated_bytes);
+
 void add_volume_commands(CLI::App& app, CommonArguments& common, VolumeCommandArguments& arguments);
 
 }  // namespace remora::cli

@@ -7,8 +7,8 @@ namespace remora {
 namespace {
 
 // Indexed by PeerRole.
-constexpr std::array<std::string_view, 5> kRoleNames{"none", "read-only", "hypervisor", "host",
-                                                     "administrator"};
+constexpr std::array<std::string_view, 6> kRoleNames{"none", "read-only",     "hypervisor",
+                                                     "host", "administrator", "volume-manager"};
 
 }  // namespace
 

@@ -14,7 +14,14 @@ namespace remora {
 
 class EventLoop;
 
-enum class PeerRole : uint8_t { kNone, kReadOnly, kHypervisor, kHost, kAdministrator };
+enum class PeerRole : uint8_t {
+  kNone,
+  kReadOnly,
+  kHypervisor,
+  kHost,
+  kAdministrator,
+  kVolumeManager
+};
 
 std::string_view get_role_name(PeerRole role);
 // Returns kNone for an unknown name.

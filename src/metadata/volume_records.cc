@@ -60,7 +60,8 @@ auto get_watched_fields(const proto::VolumeRecord& record) {
     export_count += snapshot.attached_hosts_size();
   return std::tuple(record.epoch(), record.attachment().SerializeAsString(),
                     record.successor().SerializeAsString(), record.size_bytes(),
-                    record.limits().SerializeAsString(), record.snapshots_version(), export_count);
+                    record.limits().SerializeAsString(), record.limits_version(),
+                    record.snapshots_version(), export_count);
 }
 
 void update_attachment_keys(const proto::VolumeRecord& current, const proto::VolumeRecord& next,

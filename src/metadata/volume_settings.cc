@@ -2,6 +2,7 @@
 
 #include "base/status_macros.h"
 #include "metadata/clones.h"
+#include "metadata/labels.h"
 #include "metadata/snapshots.h"
 
 namespace remora::metadata {
@@ -54,12 +55,15 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
   if (update.has_iops()) limits.set_iops(update.iops());
   if (update.has_bytes_per_second()) limits.set_bytes_per_second(update.bytes_per_second());
   REMORA_RETURN_IF_ERROR(validate_io_limits(limits));
+  REMORA_ASSIGN_OR_RETURN(Labels labels, change_labels(record.labels(), update.added_labels(),
+                                                       update.removed_label_keys()));
 
+  *record.mutable_labels() = std::move(labels);
   record.set_size_bytes(size_bytes);
   if (update.has_spreads_over_zones()) record.set_spreads_over_zones(update.spreads_over_zones());
   if (update.starts_flatten() && !get_ancestors(record).empty())
     record.mutable_lineage()->set_is_flattening(true);
-  if (sets_limits(update)) *record.mutable_limits() = limits;
+  if (update.has_iops() || update.has_bytes_per_second()) *record.mutable_limits() = limits;
   if (starts_restore || update.finishes_import()) {
     record.set_is_importing(!update.finishes_import());
     record.set_rollback_snapshot_id(update.finishes_import() ? 0 : update.rollback_snapshot_id());
@@ -71,17 +75,18 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
   return absl::OkStatus();
 }
 
-bool sets_limits(const proto::VolumeUpdate& update) {
-  return update.has_iops() || update.has_bytes_per_second();
+bool is_versioned_update(const proto::VolumeUpdate& update) {
+  return update.has_iops() || update.has_bytes_per_second() || !update.added_labels().empty() ||
+         !update.removed_label_keys().empty() || update.has_spreads_over_zones();
 }
 
 absl::Status apply_update_request(proto::VolumeRecord& record,
                                   const proto::HostUpdateRequest& request) {
-  if (!sets_limits(request.update())) return apply_update(record, request.update());
+  if (!is_versioned_update(request.update())) return apply_update(record, request.update());
   if (request.has_observed_limits_version() &&
       request.observed_limits_version() != record.limits_version()) {
-    return absl::AbortedError(
-        fmt::format("the limits of volume '{}' changed during the command", record.name()));
+    return absl::AbortedError(fmt::format(
+        "the limits or labels of volume '{}' changed during the command", record.name()));
   }
   REMORA_RETURN_IF_ERROR(apply_update(record, request.update()));
   record.set_limits_version(record.limits_version() + 1);

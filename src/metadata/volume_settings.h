@@ -1,4 +1,4 @@
-// A volume's size and I/O limits: their bounds, and the changes that an operator may make.
+// A volume's size, labels and I/O limits: their bounds, and the changes that an operator may make.
 #pragma once
 
 #include <absl/status/status.h>
@@ -23,8 +23,9 @@ absl::Status validate_io_limits(const proto::IoLimits& limits);
 
 // Idempotent. Leaves `record` unchanged after an error.
 absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate& update);
-bool sets_limits(const proto::VolumeUpdate& update);
-// As apply_update(), but checks and increments `limits_version` if the update sets a limit. The
+// True if the update sets a limit, a label or the zones.
+bool is_versioned_update(const proto::VolumeUpdate& update);
+// As apply_update(), but checks and increments `limits_version` for such an update. The
 // other settings change in one direction only, so a delayed request cannot undo a later one.
 absl::Status apply_update_request(proto::VolumeRecord& record,
                                   const proto::HostUpdateRequest& request);

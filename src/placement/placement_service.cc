@@ -88,6 +88,7 @@ class PlacementService::Instance {
     add_command(rpc::kCloneVolume, &VolumeCommands::clone_volume);
     add_command(rpc::kFlattenVolume, &VolumeCommands::update_volume);
     add_command(rpc::kDeleteVolume, &VolumeCommands::delete_volume);
+    add_command(rpc::kLabelVolume, &VolumeCommands::update_volume);
     add_command(rpc::kResizeVolume, &VolumeCommands::update_volume);
     add_command(rpc::kLimitVolume, &VolumeCommands::update_volume);
     add_command(rpc::kPlaceVolume, &VolumeCommands::update_volume);

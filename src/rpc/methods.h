@@ -105,8 +105,11 @@ constexpr RoleSet make_role_set(std::initializer_list<PeerRole> roles) {
 // The placement service has an administrator's certificate.
 inline constexpr RoleSet kHosts = make_role_set({PeerRole::kHost});
 inline constexpr RoleSet kAdministrators = make_role_set({PeerRole::kAdministrator});
+// Every volume and snapshot, but neither hosts nor stores.
+inline constexpr RoleSet kVolumeManagers =
+    kAdministrators | make_role_set({PeerRole::kVolumeManager});
 // placement/commands/authorization.h limits a hypervisor further.
-inline constexpr RoleSet kHypervisors = kAdministrators | make_role_set({PeerRole::kHypervisor});
+inline constexpr RoleSet kHypervisors = kVolumeManagers | make_role_set({PeerRole::kHypervisor});
 inline constexpr RoleSet kReaders = kHypervisors | make_role_set({PeerRole::kReadOnly});
 
 // A method whose body is a fixed binary header.
@@ -169,14 +172,14 @@ inline constexpr Method<proto::StoreRequest, proto::Empty> kHostReadmitStore{{20
 // From `remora metadata recover`.
 inline constexpr Method<proto::InventoryRequest, proto::Inventory> kGetInventory{{161, "get inventory", kAdministrators}};
 // From `remora volume salvage`. Like kReadTail, but ignores sender_epoch and promises nothing.
-inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kInspectTail{{216, "inspect tail", kAdministrators}};
+inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kInspectTail{{216, "inspect tail", kVolumeManagers}};
 // From `remora volume export`, to the owner.
-inline constexpr Method<proto::ReadTapRequest, proto::ReadTapResponse> kReadTap{{218, "read tap", kAdministrators}};
+inline constexpr Method<proto::ReadTapRequest, proto::ReadTapResponse> kReadTap{{218, "read tap", kVolumeManagers}};
 
 // CLI to placement service. An instance that is not the leader fails with kUnavailable.
 inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCreateVolume{add_deadline({64, "volume create", kHypervisors})};
-inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCloneVolume{add_deadline({226, "volume clone", kAdministrators})};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFlattenVolume{add_deadline({227, "volume flatten", kAdministrators})};
+inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeStatus> kCloneVolume{add_deadline({226, "volume clone", kVolumeManagers})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFlattenVolume{add_deadline({227, "volume flatten", kVolumeManagers})};
 inline constexpr Method<proto::NamedVolumeRequest, proto::Empty> kDeleteVolume{add_deadline({65, "volume delete", kHypervisors})};
 inline constexpr Method<proto::AttachVolumeRequest, proto::AttachmentInfo> kAttachVolume{add_deadline({66, "volume attach", kHypervisors})};
 inline constexpr Method<proto::DetachVolumeRequest, proto::DetachVolumeResponse> kDetachVolume{add_deadline({67, "volume detach", kHypervisors})};
@@ -196,15 +199,16 @@ inline constexpr Method<proto::PlanMaintenanceRequest, proto::MaintenancePlan> k
 // Starts the retirement, and completes it if no replica remains. Idempotent.
 inline constexpr Method<proto::NamedHostRequest, proto::HostReadiness> kRemoveHost{add_deadline({84, "host remove", kAdministrators})};
 inline constexpr Method<proto::ListVolumesRequest, proto::ListVolumesResponse> kListVolumes{{152, "volume list", kReaders}};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{add_deadline({153, "volume resize", kAdministrators})};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{add_deadline({154, "volume limit", kAdministrators})};
-inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kPlaceVolume{add_deadline({159, "volume place", kAdministrators})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kPlaceVolume{add_deadline({159, "volume place", kVolumeManagers})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLabelVolume{add_deadline({156, "volume label", kVolumeManagers})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kResizeVolume{add_deadline({153, "volume resize", kVolumeManagers})};
+inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kLimitVolume{add_deadline({154, "volume limit", kVolumeManagers})};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kFinishImport{add_deadline({155, "volume import", kHypervisors})};
 inline constexpr Method<proto::CopyLimits, proto::CopyLimits> kLimitCopies{add_deadline({240, "copies limit", kAdministrators})};
 inline constexpr Method<proto::NamedVolumeRequest, proto::VolumeSources> kFindSalvageSources{add_deadline({217, "volume salvage", kAdministrators})};
 inline constexpr Method<proto::VolumeRecord, proto::Empty> kFinishSalvage{add_deadline({106, "finish salvage", kAdministrators})};
 inline constexpr Method<proto::NamedHostRequest, proto::Empty> kCheckFence{add_deadline({107, "host fence", kAdministrators})};
-inline constexpr Method<proto::VolumeSourcesRequest, proto::VolumeSources> kFindVolumeSources{add_deadline({219, "volume export", kAdministrators})};
+inline constexpr Method<proto::VolumeSourcesRequest, proto::VolumeSources> kFindVolumeSources{add_deadline({219, "volume export", kVolumeManagers})};
 inline constexpr Method<proto::VolumeUpdate, proto::VolumeSummary> kStartRestore{add_deadline({220, "volume restore", kHypervisors})};
 // The placement service forwards these two to the host.
 inline constexpr Method<proto::StoreRequest, proto::Empty> kDiscardStore{add_deadline({200, "host discard-store", kAdministrators})};
@@ -213,19 +217,19 @@ inline constexpr Method<proto::StoreRequest, proto::Empty> kReadmitStore{add_dea
 inline constexpr Method<proto::Empty, proto::Empty> kCheckLeader{{120, "check leader", kReaders}};
 
 // Snapshots: to a member, between owners, from the placement service to a host, and from the CLI.
-inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshot{{180, "read snapshot", kHosts | kAdministrators, /*tolerates_queueing=*/true}};
 inline constexpr Method<proto::ReadAncestorRequest, proto::ReadSnapshotResponse> kReadAncestor{{225, "read ancestor", kHosts}};
+inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshot{{180, "read snapshot", kHosts | kVolumeManagers, /*tolerates_queueing=*/true}};
 inline constexpr Method<proto::CutStepRequest, proto::StreamCut> kRunCutStep{{181, "run cut step", kHosts}};
 inline constexpr Method<proto::CutStreamsRequest, proto::CutStreamsResponse> kCutStreams{{182, "cut streams", kAdministrators}};
 inline constexpr Method<proto::HostSnapshotRequest, proto::AttachmentInfo> kUpdateSnapshotExport{{183, "update snapshot export", kAdministrators}};
 inline constexpr Method<proto::HostRollbackRequest, proto::RollbackProgress> kHostRollBack{{184, "roll back", kAdministrators}};
 inline constexpr Method<proto::CreateSnapshotsRequest, proto::SnapshotList> kCreateSnapshots{add_deadline({185, "snapshot create", kHypervisors})};
 inline constexpr Method<proto::ListSnapshotsRequest, proto::SnapshotList> kListSnapshots{{186, "snapshot list", kReaders}};
-inline constexpr Method<proto::SnapshotRequest, proto::Empty> kDeleteSnapshot{add_deadline({187, "snapshot delete", kAdministrators})};
-inline constexpr Method<proto::SnapshotRequest, proto::AttachmentInfo> kAttachSnapshot{add_deadline({188, "snapshot attach", kAdministrators})};
-inline constexpr Method<proto::SnapshotRequest, proto::Empty> kDetachSnapshot{add_deadline({189, "snapshot detach", kAdministrators})};
+inline constexpr Method<proto::SnapshotRequest, proto::Empty> kDeleteSnapshot{add_deadline({187, "snapshot delete", kVolumeManagers})};
+inline constexpr Method<proto::SnapshotRequest, proto::AttachmentInfo> kAttachSnapshot{add_deadline({188, "snapshot attach", kVolumeManagers})};
+inline constexpr Method<proto::SnapshotRequest, proto::Empty> kDetachSnapshot{add_deadline({189, "snapshot detach", kVolumeManagers})};
 // Starts or continues the rollback. A caller repeats it until it has finished.
-inline constexpr Method<proto::SnapshotRequest, proto::RollbackProgress> kRollBackVolume{add_deadline({190, "volume rollback", kAdministrators})};
+inline constexpr Method<proto::SnapshotRequest, proto::RollbackProgress> kRollBackVolume{add_deadline({190, "volume rollback", kVolumeManagers})};
 
 // Monitoring.
 inline constexpr Method<proto::ListEventsRequest, proto::ListEventsResponse> kListEvents{{136, "events", kReaders}};

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "cli/client/diagnosis_output.h"
+#include "cli/client/volume_list_commands.h"
 #include "config/sizes.h"
 
 namespace remora::cli {
@@ -25,6 +26,8 @@ std::vector<std::string> make_row(const proto::VolumeLoad& volume) {
   }
   if (volume.is_stalled()) row.back() = "stalled";
   row.push_back(volume.slow_hosts().empty() ? "-" : absl::StrJoin(volume.slow_hosts(), ","));
+  row.push_back(volume.vm_name().empty() ? "-" : volume.vm_name());
+  row.push_back(volume.labels().empty() ? "-" : absl::StrJoin(volume.labels(), ","));
   return row;
 }
 
@@ -40,22 +43,28 @@ CommandResult rank_volumes(PlacementClient& client, const TopArguments& argument
   proto::RankVolumesRequest request;
   request.set_host(arguments.host);
   request.set_key(arguments.key);
+  request.mutable_label_selectors()->Add(arguments.label_selectors.begin(),
+                                         arguments.label_selectors.end());
   request.set_limit(arguments.limit);
   request.set_interval_ms(std::min<uint64_t>(arguments.interval / 1ms, UINT32_MAX));
   REMORA_ASSIGN_OR_RETURN(const auto ranking, client.call_idempotent(rpc::kRankVolumes, request));
 
   Json volumes = Json::array();
   Table table{{"VOLUME", "OWNER", "READS/S", "BYTES/S", "LATENCY", "WRITES/S", "BYTES/S", "LATENCY",
-               "SLOW MEMBERS"}};
+               "SLOW MEMBERS", "VM", "LABELS"}};
   for (const proto::VolumeLoad& volume : ranking.volumes()) {
     volumes.push_back({{"name", volume.name()},
                        {"owner", volume.owner()},
+                       {"vm_name", make_string_or_null(volume.vm_name())},
+                       {"labels", make_labels_json(volume.labels())},
                        {"read", make_operation_json(volume.read())},
                        {"write", make_operation_json(volume.write())},
                        {"is_stalled", volume.is_stalled()},
                        {"slow_hosts", volume.slow_hosts()}});
     table.push_back(make_row(volume));
   }
+  if (arguments.shows_allocated_bytes)
+    REMORA_RETURN_IF_ERROR(add_allocated_bytes(client, volumes, table));
   std::string text = fmt::format("{}\n{} of {}.\n", format_table(table, 2), ranking.volumes_size(),
                                  format_count(ranking.volume_count(), "attached volume"));
   if (const auto& hosts = ranking.unmeasured_hosts(); !hosts.empty()) {

@@ -9,6 +9,8 @@ namespace remora::cli {
 struct TopArguments {
   std::string host;  // Empty selects the cluster.
   proto::RankVolumesRequest::Key key = proto::RankVolumesRequest::KEY_REQUESTS;
+  std::vector<std::string> label_selectors;
+  bool shows_allocated_bytes = false;
   int limit = 20;
   Duration interval = 1s;
 };

@@ -82,6 +82,7 @@ Json make_volume_json(const proto::VolumeStatus& volume) {
       {"read_counts", make_read_counts_json(volume)},
       {"limits", make_limits_json(volume.limits())},
       {"zones", format_zone_policy(volume.spreads_over_zones())},
+      {"labels", make_labels_json(volume.labels())},
       {"serial", volume.serial()},
       {"parent", make_string_or_null(volume.parent())},
       {"is_flattening", volume.is_flattening()},
@@ -118,6 +119,7 @@ std::string format_volume(const proto::VolumeStatus& volume) {
     fields.push_back({"Limits:", limits});
   }
   if (volume.spreads_over_zones()) fields.push_back({"Zones:", format_zone_policy(true)});
+  if (!volume.labels().empty()) fields.push_back({"Labels:", absl::StrJoin(volume.labels(), ",")});
   if (!volume.serial().empty()) fields.push_back({"Serial:", volume.serial()});
   if (!volume.parent().empty())
     fields.push_back(
@@ -184,6 +186,7 @@ const char* get_member_role_name(proto::Role role) {
 CommandResult create_volume(PlacementClient& client, const VolumeArguments& arguments) {
   auto request = make_request<proto::CreateVolumeRequest>(arguments);
   request.set_spreads_over_zones(arguments.spreads_over_zones);
+  request.mutable_labels()->Add(arguments.labels.begin(), arguments.labels.end());
   if (arguments.iops) request.mutable_limits()->set_iops(*arguments.iops);
   if (arguments.bytes_per_second) {
     request.mutable_limits()->set_bytes_per_second(*arguments.bytes_per_second);

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cli/client/placement_client.h"
 #include "os/command_output.h"
@@ -16,6 +17,8 @@ struct VolumeArguments {
   proto::SnapshotName parent;
   uint64_t size_bytes = 0;
   bool is_forced = false;
+  std::vector<std::string> labels;
+  std::vector<std::string> removed_label_keys;
   std::optional<uint64_t> iops;
   std::optional<uint64_t> bytes_per_second;
   bool spreads_over_zones = false;

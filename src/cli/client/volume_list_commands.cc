@@ -35,6 +35,8 @@ Json make_summary_json(const proto::VolumeSummary& volume) {
   json["condition"] = volume.has_condition() ? make_condition_json(volume.condition()) : Json();
   json["zones"] = format_zone_policy(volume.spreads_over_zones());
   json["limits"] = make_limits_json(volume.limits());
+  json["labels"] = make_labels_json(volume.labels());
+  json["vm_name"] = make_string_or_null(volume.vm_name());
   return json;
 }
 
@@ -50,6 +52,8 @@ std::vector<std::string> make_summary_row(const proto::VolumeSummary& volume) {
           volume.owner().empty() ? "-" : locality,
           std::to_string(volume.online_copies()),
           absl::StrJoin(volume.replica_hosts(), ","),
+          volume.vm_name().empty() ? "-" : volume.vm_name(),
+          volume.labels().empty() ? "-" : absl::StrJoin(volume.labels(), ","),
           format_limits(volume.limits())};
 }
 
@@ -73,6 +77,30 @@ std::string format_limits(const proto::IoLimits& limits) {
   return absl::StrJoin(parts, ", ");
 }
 
+Json make_labels_json(const metadata::Labels& labels) {
+  Json json = Json::object();
+  for (const std::string& label : labels) {
+    const size_t separator_index = label.find('=');
+    json[label.substr(0, separator_index)] = label.substr(separator_index + 1);
+  }
+  return json;
+}
+
+absl::Status add_allocated_bytes(PlacementClient& client, Json& volumes, Table& table) {
+  table[0].insert(table[0].begin() + 2, "ALLOCATED");
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    proto::NamedVolumeRequest request;
+    request.set_name(volumes[index]["name"].get<std::string>());
+    const auto volume = client.call_idempotent(rpc::kShowVolume, request);
+    if (!volume.ok() && !absl::IsNotFound(volume.status())) return volume.status();
+    const bool is_known = volume.ok() && volume->has_allocated_bytes();
+    volumes[index]["allocated_bytes"] = is_known ? Json(volume->allocated_bytes()) : Json();
+    auto& row = table[index + 1];
+    row.insert(row.begin() + 2, is_known ? format_size(volume->allocated_bytes()) : "unknown");
+  }
+  return absl::OkStatus();
+}
+
 CommandResult list_volumes(PlacementClient& client, const VolumeFilter& filter) {
   proto::ListVolumesRequest request;
   request.set_name_prefix(filter.name_prefix);
@@ -81,8 +109,11 @@ CommandResult list_volumes(PlacementClient& client, const VolumeFilter& filter) 
   request.set_state(static_cast<proto::VolumeState>(std::ranges::find(kStateNames, filter.state) -
                                                     kStateNames.begin()));
   request.set_is_degraded(filter.is_degraded);
+  request.mutable_label_selectors()->Add(filter.label_selectors.begin(),
+                                         filter.label_selectors.end());
   Json volumes = Json::array();
-  Table rows{{"NAME", "SIZE", "STATE", "OWNER", "LOCAL", "COPIES", "REPLICA HOSTS", "LIMITS"}};
+  Table rows{{"NAME", "SIZE", "STATE", "OWNER", "LOCAL", "COPIES", "REPLICA HOSTS", "VM", "LABELS",
+              "LIMITS"}};
   do {
     REMORA_ASSIGN_OR_RETURN(const auto page, client.call_idempotent(rpc::kListVolumes, request));
     for (const proto::VolumeSummary& volume : page.volumes()) {
@@ -91,6 +122,8 @@ CommandResult list_volumes(PlacementClient& client, const VolumeFilter& filter) 
     }
     request.set_start_after(page.next_start_after());
   } while (!request.start_after().empty());
+  if (filter.shows_allocated_bytes)
+    REMORA_RETURN_IF_ERROR(add_allocated_bytes(client, volumes, rows));
   Output output{.text = format_table(rows)};
   output.json["volumes"] = std::move(volumes);
   return output;
@@ -115,6 +148,22 @@ CommandResult place_volume(PlacementClient& client, const VolumeArguments& argum
                 fmt::format("The copies of volume {} will {}.\n", volume.name(),
                             volume.spreads_over_zones() ? "spread over the zones"
                                                         : "follow its VM into one zone")};
+}
+
+CommandResult label_volume(PlacementClient& client, const VolumeArguments& arguments) {
+  if (arguments.labels.empty() && arguments.removed_label_keys.empty())
+    return absl::InvalidArgumentError("expected KEY=VALUE, --remove KEY or both");
+  proto::VolumeUpdate update;
+  update.set_name(arguments.name);
+  update.mutable_added_labels()->Add(arguments.labels.begin(), arguments.labels.end());
+  update.mutable_removed_label_keys()->Add(arguments.removed_label_keys.begin(),
+                                           arguments.removed_label_keys.end());
+  REMORA_ASSIGN_OR_RETURN(const auto volume,
+                          client.call_without_late_resend(rpc::kLabelVolume, update));
+  return Output{
+      make_summary_json(volume),
+      fmt::format("Volume {} has {}.\n", volume.name(),
+                  volume.labels().empty() ? "no label" : absl::StrJoin(volume.labels(), ","))};
 }
 
 CommandResult limit_volume(PlacementClient& client, const VolumeArguments& arguments) {

@@ -1,9 +1,10 @@
-// The `remora volume` commands that print summaries: list, resize and limit.
+// The `remora volume` commands that print summaries: list, resize, limit and label.
 #pragma once
 
 #include <string>
 
 #include "cli/client/volume_commands.h"
+#include "metadata/labels.h"
 
 namespace remora::cli {
 
@@ -14,6 +15,8 @@ struct VolumeFilter {
   std::string member_host;
   std::string state;  // One of list_state_names().
   bool is_degraded = false;
+  std::vector<std::string> label_selectors;
+  bool shows_allocated_bytes = false;
 };
 
 std::vector<std::string> list_state_names();
@@ -24,9 +27,15 @@ inline const char* format_zone_policy(bool spreads_over_zones) {
   return spreads_over_zones ? "spread" : "follow";
 }
 
+Json make_labels_json(const metadata::Labels& labels);
+// Adds `allocated_bytes` to each of `volumes`, and its column to `table`, which has a header.
+// Inspects every member of each volume.
+absl::Status add_allocated_bytes(PlacementClient& client, Json& volumes, Table& table);
+
 CommandResult list_volumes(PlacementClient& client, const VolumeFilter& filter);
 CommandResult resize_volume(PlacementClient& client, const VolumeArguments& arguments);
 CommandResult place_volume(PlacementClient& client, const VolumeArguments& arguments);
+CommandResult label_volume(PlacementClient& client, const VolumeArguments& arguments);
 CommandResult limit_volume(PlacementClient& client, const VolumeArguments& arguments);
 
 }  // namespace remora::cli

@@ -31,8 +31,8 @@ constexpr Duration kDefaultReplacementDelay = 5s;
 constexpr int kFirstPort = 17398;
 
 // A dev cluster has one client of each, with the role's name.
-constexpr std::array kClientRoles{PeerRole::kAdministrator, PeerRole::kHypervisor,
-                                  PeerRole::kReadOnly};
+constexpr std::array kClientRoles{PeerRole::kAdministrator, PeerRole::kVolumeManager,
+                                  PeerRole::kHypervisor, PeerRole::kReadOnly};
 
 absl::Status validate_core_options(const CoreSet& cores, int node_count,
                                    std::optional<int> io_thread_count) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/names.h"
+#include "metadata/volume_settings.h"
 #include "placement/planning/planner.h"
 
 namespace remora::placement {
@@ -74,10 +75,9 @@ absl::Status HypervisorPolicy::restrict_request(proto::MigrateVolumeRequest& req
 absl::Status HypervisorPolicy::restrict_request(proto::VolumeUpdate& request,
                                                 const proto::VolumeRecord& record) const {
   if (request.starts_flatten()) return make_denial("flatten a volume");
-  if (request.has_size_bytes() || request.has_iops() || request.has_bytes_per_second()) {
-    return make_denial("change a volume's size or limits");
+  if (request.has_size_bytes() || metadata::is_versioned_update(request)) {
+    return make_denial("change a volume's size, limits, labels or zones");
   }
-  if (request.has_spreads_over_zones()) return make_denial("change a volume's zones");
   if (request.rollback_snapshot_id() != 0) return make_denial("roll back a volume");
   return restrict_request(static_cast<google::protobuf::Message&>(request), record);
 }

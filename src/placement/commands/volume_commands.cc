@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
+#include "metadata/labels.h"
 #include "metadata/names.h"
 #include "metadata/read_transaction.h"
 #include "metadata/serials.h"
@@ -33,6 +34,7 @@ constexpr int kMaxDeletionAttempts = 8;
 
 absl::Status validate_request(Context context, const proto::CreateVolumeRequest& request) {
   REMORA_RETURN_IF_ERROR(metadata::validate_io_limits(request.limits()));
+  REMORA_RETURN_IF_ERROR(metadata::change_labels({}, request.labels(), {}).status());
   if (context.catalog.get_volumes_by_name().size() >= metadata::kMaxVolumeCount) {
     return absl::ResourceExhaustedError(
         fmt::format("the cluster has reached its limit of {} volumes", metadata::kMaxVolumeCount));
@@ -61,6 +63,7 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
       metadata::make_serial(record, is_name_a_serial(context.catalog, request.name())));
   record.set_size_bytes(request.size_bytes());
   if (request.has_limits()) *record.mutable_limits() = request.limits();
+  *record.mutable_labels() = *metadata::change_labels({}, request.labels(), {});
   record.set_is_importing(request.is_importing());
   record.set_spreads_over_zones(request.spreads_over_zones());
   for (const Addition& addition : members) {

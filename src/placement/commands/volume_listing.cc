@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "metadata/clones.h"
+#include "metadata/labels.h"
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
@@ -47,6 +48,7 @@ bool matches_filters(const proto::VolumeRecord& record, const VolumeCondition& c
           request.state() == get_state(record)) &&
          (!request.is_degraded() || condition.online_copy_count < kCopyCount) &&
          (!request.is_at_risk() || condition.is_at_risk()) &&
+         metadata::matches_selectors(record.labels(), request.label_selectors()) &&
          absl::StrContains(absl::AsciiStrToLower(record.name()),
                            absl::AsciiStrToLower(request.name_substring()));
 }
@@ -152,6 +154,8 @@ proto::VolumeSummary summarize_volume(const proto::VolumeRecord& record) {
   summary.set_epoch(record.epoch());
   *summary.mutable_limits() = record.limits();
   summary.set_spreads_over_zones(record.spreads_over_zones());
+  *summary.mutable_labels() = record.labels();
+  summary.set_vm_name(record.attachment().vm().name());
   if (has_guest(record)) {
     summary.set_owner(record.attachment().host());
     summary.set_migration_destination(record.successor().attachment().host());

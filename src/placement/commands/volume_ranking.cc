@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/parallel.h"
+#include "metadata/labels.h"
 
 namespace remora::placement {
 namespace {
@@ -21,17 +22,24 @@ constexpr Duration kCallSpacing = 500us;
 // Keeps the first `limit` of the volumes that it is given.
 class Ranking {
  public:
-  explicit Ranking(Request request) : request_(std::move(request)) {}
+  Ranking(const VolumeCatalog& catalog, Request request)
+      : catalog_(catalog), request_(std::move(request)) {}
 
   const Request& get_request() const { return request_; }
 
   void add_reply(const std::string& host, const absl::StatusOr<proto::VolumeRanking>& reply) {
     if (!reply.ok()) return static_cast<void>(unmeasured_hosts_.insert(host));
-    volume_count_ += reply->volumes_size();
     for (const proto::VolumeLoad& volume : reply->volumes()) {
+      const VersionedVolume* cached = catalog_.find_volume(volume.name());
+      const auto& record =
+          cached != nullptr ? cached->record : proto::VolumeRecord::default_instance();
+      if (!metadata::matches_selectors(record.labels(), request_.label_selectors())) continue;
+      ++volume_count_;
       Rank rank(-get_value(volume), volume.name());
       if (volumes_.size() == request_.limit() && rank > volumes_.rbegin()->first) continue;
-      volumes_.emplace(std::move(rank), volume);
+      proto::VolumeLoad& entry = volumes_.emplace(std::move(rank), volume).first->second;
+      *entry.mutable_labels() = record.labels();
+      entry.set_vm_name(record.attachment().vm().name());
       if (volumes_.size() > request_.limit()) volumes_.erase(std::prev(volumes_.end()));
     }
   }
@@ -62,6 +70,7 @@ class Ranking {
     }
   }
 
+  const VolumeCatalog& catalog_;
   const Request request_;
   std::map<Rank, proto::VolumeLoad> volumes_;
   uint32_t volume_count_ = 0;
@@ -102,7 +111,7 @@ void rank_volumes(Context context, const Lifetime& lifetime, const Request& requ
                   ResultCallback<proto::VolumeRanking> done) {
   if (const absl::Status status = validate_request(context, request); !status.ok())
     return done(status);
-  const auto ranking = std::make_shared<Ranking>(request);
+  const auto ranking = std::make_shared<Ranking>(context.catalog, request);
   Instant call_time = context.loop.get_time();
   const auto schedule_call = [&](const std::string& host, const auto& finish) {
     context.loop.start_timer(call_time += kCallSpacing,

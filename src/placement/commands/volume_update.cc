@@ -29,7 +29,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
         lifetime_(lifetime),
         update_(std::move(update)),
         done_(std::move(done)),
-        needs_new_limits_version_(metadata::sets_limits(update_)) {}
+        needs_new_limits_version_(metadata::is_versioned_update(update_)) {}
 
   // The read also makes a prepared destination reload the record.
   void read_record() {
@@ -67,7 +67,8 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     }
     if (status = limits_.check_permission(volume.record); !status.ok()) return done_(status);
     if (next.has_attachment()) return call_owner(next);
-    if (metadata::sets_limits(update_)) next.set_limits_version(volume.record.limits_version() + 1);
+    if (metadata::is_versioned_update(update_))
+      next.set_limits_version(volume.record.limits_version() + 1);
     // The internal attachment that follows passes the record to the replicas. The swap token stays,
     // because the last owner may still be resolving its detach.
     next.set_needs_repair(next.opened_epoch() != 0);

@@ -96,6 +96,7 @@ proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
   status.set_epoch(record.epoch());
   *status.mutable_limits() = record.limits();
   status.set_spreads_over_zones(record.spreads_over_zones());
+  *status.mutable_labels() = record.labels();
   status.set_serial(metadata::get_serial(record));
   if (record.attachment().has_vm()) {
     *status.mutable_vm() = record.attachment().vm();
