@@ -47,7 +47,7 @@ list_lanes() {
   done
 }
 
-scripts/install_packages.sh build guest package test
+scripts/install_packages.sh build guest libvirt package test
 if ((${#targets[@]} > 0)); then
   cmake --preset release --log-level=WARNING >/dev/null
   cmake --build build/release -- --quiet "${targets[@]}"

@@ -3,11 +3,12 @@
 import fcntl
 import json
 import os
+import shutil
 import stat
 import subprocess
 import uuid
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -107,11 +108,11 @@ class LibvirtHost(GuestShell):
         self.run_domain_command("migrate", destination.uri, "--migrateuri",
                                 f"unix://{destination._directory}/migration/socket", *options)
 
-    def wait_for_agent(self) -> None:
+    def wait_for_agent(self, domain: str = DOMAIN_NAME) -> None:
         """libvirt waits only 5 s for the reply to its first request on a connection."""
         def is_responding() -> bool:
             try:
-                return bool(self.call_agent("guest-ping", {}) == {})
+                return bool(self.call_agent("guest-ping", {}, domain) == {})
             except CommandError:
                 return False
         wait_until(is_responding, description="the guest agent")
@@ -127,10 +128,10 @@ class LibvirtHost(GuestShell):
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             yield
 
-    def call_agent(self, command: str, arguments: Json) -> Any:
+    def call_agent(self, command: str, arguments: Json, domain: str = DOMAIN_NAME) -> Any:
         request = json.dumps({"execute": command, "arguments": arguments})
-        return json.loads(self.run_domain_command(
-            "qemu-agent-command", "--timeout", str(TIMEOUT_S), request))["return"]
+        return json.loads(self.run_virsh(
+            "qemu-agent-command", domain, "--timeout", str(TIMEOUT_S), request))["return"]
 
     def kill_qemu(self) -> None:
         self._end_process(f"run/libvirt/qemu/{DOMAIN_NAME}.pid", "KILL")
@@ -140,17 +141,16 @@ class LibvirtHost(GuestShell):
 
     def record_domain(self) -> None:
         """Runs the hook as remora-activate does."""
-        subprocess.run([*self._make_nsenter_command(),
-                        "env", f"PATH={self._directory}/bin:/usr/bin", "remora", "libvirt-hook",
+        subprocess.run([*self.make_command_prefix(), "remora", "libvirt-hook",
                         "record", "--pid-directory", self._directory / "state"],
                        input=self.run_domain_command("dumpxml"), text=True, check=True)
 
     def change_volume(self, command: str, volume_name: str) -> None:
         """Runs `remora domain add-volume` or `remove-volume`."""
         result = subprocess.run(
-            [*self._make_nsenter_command(), "env", f"PATH={self._directory}/bin:/usr/bin", "remora",
-             "domain", command, DOMAIN_NAME, volume_name, "--pid-directory",
-             self._directory / "state"], capture_output=True, text=True, timeout=TIMEOUT_S)
+            [*self.make_command_prefix(), "remora", "domain", command, DOMAIN_NAME, volume_name,
+             "--pid-directory", self._directory / "state"],
+            capture_output=True, text=True, timeout=TIMEOUT_S)
         if result.returncode != 0:
             raise CommandError(result.stderr)
 
@@ -171,6 +171,20 @@ class LibvirtHost(GuestShell):
                 return False
         wait_until(is_ready, description=f"libvirtd on {self.name}")
 
+    def make_command_prefix(self) -> list[str]:
+        """Runs the command that follows it on this host."""
+        return [*self._make_nsenter_command(), "env",
+                f"PATH={self._directory}/bin:/usr/sbin:/usr/bin"]
+
+    def signal_processes(self, signal_number: int, excluded_text: bytes = b"") -> None:
+        """Signals each process of this host, unless its command line has `excluded_text`."""
+        namespace = os.readlink(f"/proc/{self._process_id}/ns/pid_for_children")
+        for path in Path("/proc").glob("[0-9]*"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                if os.readlink(path / "ns/pid") == namespace and not (
+                        excluded_text and excluded_text in (path / "cmdline").read_bytes()):
+                    os.kill(int(path.name), signal_number)
+
     def _make_nsenter_command(self) -> list[str]:
         return ["nsenter", f"--pid=/proc/{self._process_id}/ns/pid_for_children",
                 f"--mount=/proc/{self._process_id}/ns/mnt"]
@@ -184,11 +198,15 @@ class LibvirtHost(GuestShell):
 
 
 @contextmanager
-def run_libvirt_host(deployment: Deployment, name: str) -> Iterator[LibvirtHost]:
+def run_libvirt_host(deployment: Deployment, name: str,
+                     emulator: Path | None = None) -> Iterator[LibvirtHost]:
     """QEMU runs as libvirt-qemu, outside the group of the sockets, as on a packaged host."""
     host_directory = deployment.directory / name
     directory = host_directory / "libvirt"
     (directory / "migration").mkdir(parents=True)
+    (directory / "bin").mkdir()
+    if emulator:
+        shutil.copy(emulator, directory / "bin/qemu-system-x86_64")
     for path in (deployment.directory, host_directory, host_directory / "run", directory):
         path.chmod(0o755)
     (host_directory / "run/guests").chmod(stat.S_ISGID | 0o751)

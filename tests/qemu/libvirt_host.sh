@@ -23,7 +23,7 @@ hostname "$host_name"
 rm -rf /etc/libvirt /etc/remora
 ln -s "$cluster_directory" /etc/remora
 install -D "$repository/integrations/libvirt/remora" /etc/libvirt/hooks/qemu.d/remora
-mkdir "$directory"/{bin,drivers,state}
+mkdir "$directory"/{drivers,state}
 # The host's daemon is outside this mount namespace, and reads the domains' pid files.
 mount --bind --mkdir "$directory/state" /run/libvirt/qemu
 sed -i "s|libvirt-hook|& --pid-directory $directory/state|" /etc/libvirt/hooks/qemu.d/remora

@@ -29,6 +29,7 @@ class Deployment:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.host_user = getpass.getuser()  # Only root can select another one.
+        self.host_options = HOST_OPTIONS
         self.administrator = Cluster(directory / "administrator", self.program)
         self.host_addresses: dict[str, str] = {}  # Of hosts that do not use IP_ADDRESS.
         self._commands: dict[str, list[str | Path]] = {}
@@ -93,7 +94,7 @@ class Deployment:
     def get_host_options(self, name: str) -> str:
         root = self.directory / name
         address = self.host_addresses.get(name) or self.reserve_address()
-        return (f"--address {address} --domain rack-{name} {HOST_OPTIONS} "
+        return (f"--address {address} --domain rack-{name} {self.host_options} "
                 f"--data-directory {root / 'data'} --runtime-directory {root / 'run'}")
 
     def start_host(self, name: str, options: str = "") -> None:
@@ -190,8 +191,9 @@ def create_deployment() -> Iterator[Deployment]:
         yield deployment
 
 
-def start_cluster(deployment: Deployment, etcd_count: int = 1, placement_count: int = 1) -> None:
-    """Starts etcdN, placementN, and host0 to host2."""
+def start_cluster(deployment: Deployment, etcd_count: int = 1, placement_count: int = 1,
+                  host_count: int = 3) -> None:
+    """Starts etcdN, placementN and hostN."""
     etcd_addresses = [deployment.reserve_address() for _ in range(etcd_count)]
     placement_addresses = [deployment.reserve_address() for _ in range(placement_count)]
     deployment.administrator.run(f"cluster init --etcd {','.join(etcd_addresses)} "
@@ -200,5 +202,5 @@ def start_cluster(deployment: Deployment, etcd_count: int = 1, placement_count: 
         deployment.add_etcd_member(f"etcd{index}", address)
     for index, address in enumerate(placement_addresses):
         deployment.add_placement(f"placement{index}", address)
-    for index in range(3):
+    for index in range(host_count):
         deployment.add_host(f"host{index}")

@@ -1,0 +1,1 @@
+"""remora's drivers for Cinder and Nova. See docs/openstack.md."""

@@ -1,0 +1,160 @@
+"""Nova's libvirt driver with remora volumes: `compute_driver = remora.Driver`.
+
+libvirt's hook attaches, migrates and detaches the volumes. This module only describes the disks,
+and announces a hot-plug to remora. It makes no decision about ownership.
+"""
+
+from pathlib import PurePath
+from typing import Any
+
+from lxml import etree
+from nova import exception
+from nova.conf import CONF
+from nova.privsep import remora as privileged
+from nova.virt.libvirt import config, driver
+from nova.virt.libvirt.volume import volume
+from oslo_concurrency import processutils
+from oslo_config import cfg
+from oslo_log import log
+
+from remora_openstack.cli import Json
+
+LOG = log.getLogger(__name__)
+LINK_DIRECTORY = PurePath("/run/remora-libvirt")
+
+CONF.register_opts([
+    cfg.StrOpt("host", help="The remora host of this machine. Default: Nova's host."),
+    cfg.BoolOpt("shared_memory", default=False,
+                help="Share each new instance's memory, as vhost-user disks require. Shared "
+                     "memory has no same-page merging, and no transparent huge pages by default."),
+    cfg.StrOpt("pid_directory", default="/run/libvirt/qemu",
+               help="The libvirt hook's --pid-directory."),
+], group="remora")
+
+Disk = config.LibvirtConfigGuestDisk
+format_standard_disk, parse_standard_disk = Disk.format_dom, Disk.parse_dom
+
+
+def format_disk(disk: Any) -> Any:
+    element = format_standard_disk(disk)
+    if disk.remora_socket is None:
+        return element
+    if disk.source_type == "vhostuser":
+        source = etree.SubElement(element, "source", type="unix", path=disk.remora_socket)
+        etree.SubElement(source, "reconnect", enabled="yes", timeout="1")
+        # libvirt rejects these on a vhost-user disk.
+        etree.strip_elements(element, "serial")
+        etree.strip_attributes(element, "cache", "discard", "io")
+    else:
+        source = etree.SubElement(element, "source", protocol="nbd")
+        etree.SubElement(source, "host", transport="unix", socket=disk.remora_socket)
+        element.find("driver").set("error_policy", "stop")
+    return element
+
+
+def parse_disk(disk: Any, element: Any) -> None:
+    parse_standard_disk(disk, element)
+    for path in element.xpath("source/@path | source/host/@socket"):
+        if PurePath(path).is_relative_to(LINK_DIRECTORY):
+            disk.remora_socket, disk.source_protocol = str(path), None
+
+
+# Nova's class can represent neither a Unix socket nor vhost-user, and has no extension point. Nova
+# parses and formats a disk again to detach it.
+Disk.remora_socket, Disk.format_dom, Disk.parse_dom = None, format_disk, parse_disk
+driver.VOLUME_DRIVERS["remora"] = f"{__name__}.RemoraVolumeDriver"
+
+
+def find_running_guest(host: Any, instance: Any) -> Any:
+    try:
+        guest = host.get_guest(instance)
+    except exception.InstanceNotFound:
+        return None
+    return guest if guest.is_active() else None
+
+
+def list_remora_sockets(guest: Any) -> list[PurePath]:
+    return [PurePath(disk.remora_socket) for disk in guest.get_all_disks() if disk.remora_socket]
+
+
+class RemoraVolumeDriver(volume.LibvirtBaseVolumeDriver):
+    def __init__(self, host: Any) -> None:
+        super().__init__(host, is_block_dev=False)
+
+    def get_config(self, connection_info: Json, disk_info: Json) -> Any:
+        disk = super().get_config(connection_info, disk_info)
+        data = connection_info["data"]
+        # A vhost-user disk bypasses QEMU's block layer, which provides the other features.
+        is_vhost_user = (data["frontend"] == "vhost-user" and disk.target_bus == "virtio"
+                         and disk.source_device == "disk" and not disk.readonly
+                         and not data.get("qos_specs"))
+        if is_vhost_user and not CONF.remora.shared_memory:
+            raise exception.InvalidVolume(
+                reason="a vhost-user volume needs shared_memory = true in nova.conf's [remora]")
+        disk.source_type = "vhostuser" if is_vhost_user else "network"
+        disk.remora_socket = str(
+            LINK_DIRECTORY / data["name"] / ("vhost-user" if is_vhost_user else "nbd"))
+        return disk
+
+    def connect_volume(self, connection_info: Json, instance: Any) -> None:
+        if find_running_guest(self.host, instance):
+            self._change_volume(True, connection_info, instance)
+
+    def disconnect_volume(self, connection_info: Json, instance: Any, force: bool = False) -> None:
+        if find_running_guest(self.host, instance):
+            self._change_volume(False, connection_info, instance)
+
+    def _change_volume(self, is_added: bool, connection_info: Json, instance: Any) -> None:
+        privileged.change_domain_volume(is_added, instance.name, connection_info["data"]["name"],
+                                        CONF.remora.pid_directory)
+
+
+class MemfdBacking(config.LibvirtConfigGuestMemoryBacking):
+    def format_dom(self) -> Any:
+        element = super().format_dom()
+        etree.SubElement(element, "source", type="memfd")
+        return element
+
+
+class RemoraComputeDriver(driver.LibvirtDriver):
+    def init_host(self, host: str) -> None:
+        """A hot-plug's monitor process belongs to this service, so its restart may have ended it."""
+        super().init_host(host)
+        for guest in filter(list_remora_sockets, self._host.list_guests()):
+            try:
+                privileged.record_domain(guest.get_xml_desc(), CONF.remora.pid_directory)
+            except processutils.ProcessExecutionError as error:
+                LOG.warning("Domain %s cannot migrate: %s", guest.name, error.stderr)
+
+    def get_volume_connector(self, instance: Any) -> Json:
+        return {**super().get_volume_connector(instance),
+                "remora_host": CONF.remora.host or CONF.host}
+
+    def attach_volume(self, context: Any, connection_info: Json, instance: Any, *arguments: Any,
+                      **options: Any) -> None:
+        """Nova disconnects the volume after some failures only."""
+        try:
+            super().attach_volume(context, connection_info, instance, *arguments, **options)
+        except (exception.InvalidVolume, processutils.ProcessExecutionError):
+            if connection_info["driver_volume_type"] == "remora":
+                self._disconnect_volume(context, connection_info, instance)
+            raise
+
+    def extend_volume(self, context: Any, connection_info: Json, instance: Any,
+                      requested_size: int) -> None:
+        """The daemon notifies a vhost-user guest. QEMU cannot grow an open NBD disk."""
+        if connection_info["driver_volume_type"] != "remora":
+            super().extend_volume(context, connection_info, instance, requested_size)
+        elif guest := find_running_guest(self._host, instance):
+            if LINK_DIRECTORY / connection_info["data"]["name"] / "nbd" in list_remora_sockets(guest):
+                raise exception.ExtendVolumeNotSupported()
+
+    def _get_guest_memory_backing_config(self, *arguments: Any) -> Any:
+        backing = super()._get_guest_memory_backing_config(*arguments)
+        if not CONF.remora.shared_memory:
+            return backing
+        if backing is None or not (backing.hugepages or backing.filesource):
+            standard_backing, backing = backing, MemfdBacking()
+            vars(backing).update(vars(standard_backing or backing))
+        backing.sharedaccess = True
+        return backing
