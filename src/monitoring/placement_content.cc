@@ -18,6 +18,8 @@ namespace {
 namespace json = google::protobuf::util;
 
 constexpr Duration kCallTimeout = 3800ms;
+// With the leader's timeout for the host's reply, this is below kCallTimeout.
+constexpr uint32_t kRankingIntervalMs = 500;
 
 absl::Status parse_request(const std::string& text, google::protobuf::Message& request) {
   const auto status = json::JsonStringToMessage(text.empty() ? "{}" : text, &request);
@@ -35,6 +37,14 @@ absl::StatusOr<http::Response> make_json_response(const google::protobuf::Messag
   const auto status = json::MessageToJsonString(message, &response.body, options);
   if (!status.ok()) return absl::InternalError(status.ToString());
   return response;
+}
+
+absl::Status restrict_request(google::protobuf::Message& /*request*/) { return absl::OkStatus(); }
+
+// HTTP clients are not authenticated, so each request measures only one host, briefly.
+absl::Status restrict_request(proto::RankVolumesRequest& request) {
+  request.set_interval_ms(kRankingIntervalMs);
+  return request.host().empty() ? absl::InvalidArgumentError("expected a host") : absl::OkStatus();
 }
 
 class PlacementContent final : public Content {
@@ -69,6 +79,7 @@ class PlacementContent final : public Content {
     if (path == "/api/volumes") return serve_call(bridge, rpc::kListVolumes, argument);
     if (path == "/api/volume") return serve_call(bridge, rpc::kShowVolume, argument);
     if (path == "/api/activity") return serve_call(bridge, rpc::kGetVolumeActivity, argument);
+    if (path == "/api/top") return serve_call(bridge, rpc::kRankVolumes, argument);
     return get_page_file(path);
   }
 
@@ -79,6 +90,7 @@ class PlacementContent final : public Content {
                                             const std::string& argument) {
     Request request;
     REMORA_RETURN_IF_ERROR(parse_request(argument, request));
+    REMORA_RETURN_IF_ERROR(restrict_request(request));
     REMORA_ASSIGN_OR_RETURN(const Response response,
                             bridge.call<Response>([this, method, request](auto done) {
                               this->send_request(method, request, std::move(done));

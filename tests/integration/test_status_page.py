@@ -110,6 +110,43 @@ def test_lists_are_sorted_paged_and_filtered(cluster, browser):
     assert "% local" not in get_texts(browser, "#volume")[0]
 
 
+@pytest.mark.cluster(nodes=3)
+def test_long_names_fit_numbers_sort_and_a_filter_shows_the_first_page(cluster, browser):
+    names = [f"vm-{index}" for index in range(12)] + ["x" * 63]
+    for name in names:
+        Volume(cluster, name, 4 * MIB).attach("host0")
+    browser.set_window_size(1280, 900)
+    wait_for_texts(browser, "#volumes td:first-child", names[:10])
+    browser.find_element(By.CSS_SELECTOR, "#volumes [data-step='1']").click()
+    wait_for_texts(browser, "#volumes td:first-child", names[10:])
+    assert browser.execute_script(
+        "const list = document.getElementById('volumes'); return list.scrollWidth - list.clientWidth"
+    ) == 0
+    Select(browser.find_element(By.ID, "owner")).select_by_visible_text("host0")
+    wait_for_text(browser, "#volumes", "1–10 of 13")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_ranks_the_volumes_of_the_selected_host(cluster, browser):
+    Volume(cluster, "idle", 4 * MIB).attach("host0")
+    Volume(cluster, "other", 4 * MIB).attach("host1")
+    guest = Guest(Volume(cluster, "loaded", 4 * MIB))
+    guest.volume.run("label", "project=blue")
+    browser.get(f"{get_http_url(cluster, 'placement')}/#host=host0")
+
+    def write_and_get_names():
+        guest.write()
+        return get_texts(browser, "#ranking td:first-child")
+    for label in ("By requests", "By latency"):
+        Select(browser.find_element(By.ID, "ranking-key")).select_by_visible_text(label)
+        wait_until(write_and_get_names, lambda names: names == ["loaded", "idle"], label)
+    wait_for_text(browser, "#ranking", "project=blue")
+    cluster.kill("host0")
+    wait_for_texts(browser, "#ranking", ["host0 does not answer."])
+    cluster.kill("placement")
+    wait_for_text(browser, "#error", "cannot connect")
+
+
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_marks_nearly_full_hosts(cluster, browser):
     guest = Guest(Volume(cluster, "db", 256 * MIB))
@@ -181,6 +218,7 @@ def test_bad_requests_are_refused(cluster):
     for path, status_code in [("/../etc/passwd", 404), ("/api/volume?request={", 400),
                               ('/api/volume?request={"name":"absent"}', 404),
                               ('/api/volumes?request={"unknown":1}', 400),
+                              ('/api/top?request={"limit":1}', 400),
                               ('/api/activity?request={"host":"absent"}', 404),
                               ('/api/activity?request={"host":"host0","volume":"absent"}', 404)]:
         with pytest.raises(HTTPError) as error:

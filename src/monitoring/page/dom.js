@@ -64,7 +64,7 @@ export function getLinkTarget(changes) {
 }
 
 export function createVolumeLink(volume) {
-  return createElement('a', {href: getLinkTarget({volume})}, volume);
+  return createElement('a.volume-name', {href: getLinkTarget({volume}), title: volume}, volume);
 }
 
 export function createHostLink(host) {

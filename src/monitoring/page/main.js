@@ -7,6 +7,7 @@ import {formatDuration} from './format.js';
 import {LatencyChart} from './latency_chart.js';
 import {createFilterNote, renderEvents, riskTable, volumeTable} from './list_views.js';
 import {PAGE_SIZE} from './paged_table.js';
+import {renderRanking} from './ranking_view.js';
 import {renderVolume, renderVolumeError} from './volume_view.js';
 
 const FAST_POLL_INTERVAL_MS = 1000;
@@ -29,6 +30,10 @@ function startPolling(intervalMs, refresh, handleError) {
       const query = new URLSearchParams({request: JSON.stringify(request)});
       const response = await fetch(`api/${name}?${query}`, {
         signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+      }).catch(error => {
+        throw new Error(error.name === 'TimeoutError'
+            ? `${location.host} has not answered for ${REQUEST_TIMEOUT_MS / 1000} s.`
+            : `The browser cannot connect to ${location.host}.`);
       });
       if (!response.ok) throw new ApiError(await response.text());
       return response.json();
@@ -80,14 +85,30 @@ async function refreshVolumeTable(callApi, table, filters, note) {
   table.renderPage(page.volumes, page.match_count, note);
 }
 
+let volumeFilter;
+
 function refreshVolumes(callApi) {
   const {host, owner} = getSelection();
+  if (volumeFilter !== `${host} ${owner}`) volumeTable.returnToFirstPage();
+  volumeFilter = `${host} ${owner}`;
   return refreshVolumeTable(callApi, volumeTable, {member_host: host, owner},
     host !== '' && createFilterNote(`Only those with a member on ${host}`, 'host'));
 }
 
 function refreshRisks(callApi) {
   return refreshVolumeTable(callApi, riskTable, {is_at_risk: true});
+}
+
+const rankingKeySelector = document.getElementById('ranking-key');
+let rankedHost = '';
+
+async function refreshRanking(callApi) {
+  const {host} = getSelection();
+  rankingKeySelector.closest('section').hidden = !host;
+  if (host !== rankedHost) renderContent('ranking', createNote('Measuring…'));
+  rankedHost = host;
+  if (!host) return;
+  renderRanking(host, await callApi('top', {host, key: rankingKeySelector.value, limit: PAGE_SIZE}));
 }
 
 // The tokens of the pages up to the one that is shown, and then that of the next.
@@ -135,7 +156,10 @@ const showErrorIn = id => error => renderContent(id, createNote(error.message));
 volumeTable.onChange = startPolling(SLOW_POLL_INTERVAL_MS, refreshVolumes, showErrorIn('volumes'));
 riskTable.onChange = startPolling(SLOW_POLL_INTERVAL_MS, refreshRisks, showErrorIn('risks'));
 const pollEvents = startPolling(SLOW_POLL_INTERVAL_MS, refreshEvents, showErrorIn('events'));
+const pollRanking = startPolling(FAST_POLL_INTERVAL_MS, refreshRanking, showErrorIn('ranking'));
+rankingKeySelector.addEventListener('change', pollRanking);
 const polls = [
+  pollRanking,
   volumeTable.onChange,
   riskTable.onChange,
   pollEvents,

@@ -35,6 +35,11 @@ export class PagedTable {
     element.addEventListener('click', ({target}) => this.#handleClick(target.dataset));
   }
 
+  // For a change of a filter that the table does not know.
+  returnToFirstPage() {
+    this.#offset = 0;
+  }
+
   getQuery() {
     return {
       substring: this.#searchBox.value.trim().toLowerCase(),

@@ -73,6 +73,8 @@ export function renderVolume(volume, chart) {
           `${formatBytes(volume.size_bytes)} written`,
       volume.owner ? `attached to ${volume.owner}` : 'detached',
       destination && `migrating to ${destination}`,
+      volume.vm && `VM ${volume.vm.name}`,
+      ...volume.labels,
       `epoch ${volume.epoch}`,
       `durable copies: ${volume.min_durable_copies ?? 'unknown'}`,
     ].filter(Boolean).join(' · ')),

@@ -53,9 +53,23 @@ bool matches_filters(const proto::VolumeRecord& record, const VolumeCondition& c
                            absl::AsciiStrToLower(request.name_substring()));
 }
 
+// Puts the length before each number, so that "vm-2" precedes "vm-100".
+std::string make_natural_key(std::string_view name) {
+  std::string key;
+  while (!name.empty()) {
+    const size_t digit_count = std::min(name.find_first_not_of("0123456789"), name.size());
+    if (digit_count > 0) key.append({'0', static_cast<char>(digit_count)});
+    key += name.substr(0, std::max<size_t>(digit_count, 1));
+    name.remove_prefix(std::max<size_t>(digit_count, 1));
+  }
+  return key;
+}
+
 SortKey make_sort_key(const proto::VolumeRecord& record, const VolumeCondition& condition,
                       Order::Key key) {
   switch (key) {
+    case Order::KEY_NAME:
+      return {.text = make_natural_key(record.name())};
     case Order::KEY_SIZE:
       return {.number = record.size_bytes()};
     case Order::KEY_OWNER:
