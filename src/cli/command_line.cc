@@ -20,6 +20,7 @@
 #include "cli/setup_command_line.h"
 #include "cli/snapshot_command_line.h"
 #include "cli/volume_command_line.h"
+#include "os/subprocess.h"
 #include "os/supervision.h"
 
 namespace remora::cli {
@@ -30,6 +31,8 @@ namespace fs = std::filesystem;
 struct Arguments : CommonArguments {
   std::string config_path;
   bool is_check_only = false;
+  std::string store_directory;
+  bool is_erase_forced = false;
   VolumeCommandArguments volume;
   SnapshotArguments snapshot;
   HostArguments host;
@@ -155,6 +158,24 @@ void add_daemon_commands(CLI::App& app, Arguments& arguments) {
   add_daemon_command("placement", "Run the placement service in the foreground");
 }
 
+void add_store_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App& group = *app.add_subcommand("store", "Act on a store that no daemon has open");
+  CLI::App& command = add_command(
+      group, arguments, "erase", "Overwrite and remove a store that holds no replica",
+      [&arguments] {
+        std::vector<std::string> words{get_sibling_program("remorad"), "erase", "--directory",
+                                       fs::absolute(arguments.store_directory)};
+        if (arguments.is_erase_forced) words.emplace_back("--force");
+        if (arguments.is_json) words.emplace_back("--json");
+        return execute_program(words, nullptr);
+      });
+  add_parsed_option(command, "DIRECTORY", "", arguments.store_directory, parse_path,
+                    "The store's data directory")
+      ->required();
+  command.add_flag("--force", arguments.is_erase_forced,
+                   "Also if it holds replicas or does not open");
+}
+
 // Returns the innermost command that was given, and the words that select it.
 std::pair<const CLI::App*, std::string> find_given_command(const CLI::App& app) {
   const CLI::App* command = &app;
@@ -216,6 +237,7 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
     add_setup_commands(app, *values);
     add_metadata_commands(app, *values);
     add_daemon_commands(app, *values);
+    add_store_commands(app, *values);
     add_libvirt_hook_command(app, *values);
     add_domain_commands(app, *values);
   }

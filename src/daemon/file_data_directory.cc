@@ -33,27 +33,6 @@ uint64_t get_log_bytes(const DeviceConfig& device) {
   return device.capacity_bytes / kBlockBytes * kBlockBytes;
 }
 
-// Returns nothing if the data file has no intact superblock. Otherwise sets `are_all_slots_intact`,
-// unless that is null.
-absl::StatusOr<std::optional<proto::Superblock>> read_superblock(
-    const std::string& log_path, bool* are_all_slots_intact = nullptr) {
-  REMORA_ASSIGN_OR_RETURN(const FileDescriptor log, open_file(log_path, O_RDONLY));
-  std::vector<std::byte> slots(store::kSuperblockSlotCount * kBlockBytes);
-  if (pread(log.get(), slots.data(), slots.size(), 0) < 0) {
-    return absl::UnavailableError(make_errno_status("cannot read {}", log_path).message());
-  }
-  posix_fadvise(log.get(), 0, 0,
-                POSIX_FADV_DONTNEED);  // Cached pages would make direct writes block.
-  absl::StatusOr<proto::Superblock> superblock = store::decode_superblock(slots);
-  if (absl::IsDataLoss(superblock.status())) return std::nullopt;
-  REMORA_RETURN_IF_ERROR(superblock.status());
-  if (are_all_slots_intact != nullptr) {
-    *are_all_slots_intact = store::decode_superblock(Bytes(slots).first(kBlockBytes)).ok() &&
-                            store::decode_superblock(Bytes(slots).last(kBlockBytes)).ok();
-  }
-  return *std::move(superblock);
-}
-
 // Version 0.4.1 used the three fields that are zero. The list of removed hosts ends at the first
 // word that is no hexadecimal number.
 std::string encode_label(const DirectoryLabel& label) {
@@ -108,8 +87,8 @@ class FileDataDirectory final : public StoppableDataDirectory {
       : reactor_(reactor),
         path_(device.directory),
         log_path_(path_ + "/" + kStoreLogName),
-        map_path_(path_ + "/map"),
-        revision_path_(path_ + "/watermark-revision"),
+        map_path_(path_ + "/" + kStoreMapName),
+        revision_path_(path_ + "/" + kStoreLabelName),
         fault_path_(device.fault_path),
         size_bytes_(get_log_bytes(device)),
         options_(std::move(options)) {}
@@ -362,6 +341,25 @@ class FileDataDirectory final : public StoppableDataDirectory {
 };
 
 }  // namespace
+
+absl::StatusOr<std::optional<proto::Superblock>> read_superblock(const std::string& log_path,
+                                                                 bool* are_all_slots_intact) {
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor log, open_file(log_path, O_RDONLY));
+  std::vector<std::byte> slots(store::kSuperblockSlotCount * kBlockBytes);
+  if (pread(log.get(), slots.data(), slots.size(), 0) < 0) {
+    return absl::UnavailableError(make_errno_status("cannot read {}", log_path).message());
+  }
+  posix_fadvise(log.get(), 0, 0,
+                POSIX_FADV_DONTNEED);  // Cached pages would make direct writes block.
+  absl::StatusOr<proto::Superblock> superblock = store::decode_superblock(slots);
+  if (absl::IsDataLoss(superblock.status())) return std::nullopt;
+  REMORA_RETURN_IF_ERROR(superblock.status());
+  if (are_all_slots_intact != nullptr) {
+    *are_all_slots_intact = store::decode_superblock(Bytes(slots).first(kBlockBytes)).ok() &&
+                            store::decode_superblock(Bytes(slots).last(kBlockBytes)).ok();
+  }
+  return *std::move(superblock);
+}
 
 std::unique_ptr<StoppableDataDirectory> create_file_data_directory(Reactor& reactor,
                                                                    const DeviceConfig& device,

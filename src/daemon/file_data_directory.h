@@ -2,12 +2,17 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "config/daemon_config.h"
 #include "node/data_directory.h"
+#include "proto/store.pb.h"
 #include "reactor/reactor.h"
 
 namespace remora {
+
+inline constexpr const char* kStoreMapName = "map";
+inline constexpr const char* kStoreLabelName = "watermark-revision";
 
 class StoppableDataDirectory : public DataDirectory {
  public:
@@ -22,6 +27,11 @@ class StoppableDataDirectory : public DataDirectory {
 std::unique_ptr<StoppableDataDirectory> create_file_data_directory(Reactor& reactor,
                                                                    const DeviceConfig& device,
                                                                    StoreOptions options);
+
+// Returns nothing if the data file has no intact superblock. Otherwise sets `are_all_slots_intact`,
+// unless that is null.
+absl::StatusOr<std::optional<proto::Superblock>> read_superblock(
+    const std::string& log_path, bool* are_all_slots_intact = nullptr);
 
 // Fails if `capacity` does not fit an existing data file or device. The daemon may be running.
 absl::Status check_capacities(const NodeConfig& config);

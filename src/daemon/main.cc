@@ -4,6 +4,7 @@
 
 #include "daemon/config_check.h"
 #include "daemon/daemons.h"
+#include "daemon/store_eraser.h"
 #include "frontend/exporter/connection_keeper.h"
 #include "os/command_output.h"
 #include "os/process.h"
@@ -32,12 +33,21 @@ int main(int argument_count, char** arguments) {
   std::string config_path;
   bool is_check_only = false;
   bool is_json = false;
-  CLI::App app("The program that `remora node` and `remora placement` execute.", "remorad");
-  app.add_option("DAEMON", name)->check(CLI::IsMember({"node", "placement"}))->required();
-  app.add_option("--config", config_path)->required();
+  std::string store_directory;
+  bool is_forced = false;
+  CLI::App app("The program that `remora node`, `placement` and `store erase` execute.", "remorad");
+  app.add_option("COMMAND", name)->check(CLI::IsMember({"node", "placement", "erase"}))->required();
+  app.add_option("--config", config_path);
+  app.add_option("--directory", store_directory);
+  app.add_flag("--force", is_forced);
   app.add_flag("--check", is_check_only);
   app.add_flag("--json", is_json);
   CLI11_PARSE(app, argument_count, arguments);
-  const auto run = [&] { return remora::run_daemon(name == "node", config_path, is_check_only); };
+  if ((name == "erase" ? store_directory : config_path).empty())
+    return app.exit(CLI::RequiredError(name == "erase" ? "--directory" : "--config"));
+  const auto run = [&] {
+    if (name == "erase") return remora::erase_store(store_directory, is_forced);
+    return remora::run_daemon(name == "node", config_path, is_check_only);
+  };
   return remora::print_result(remora::catch_file_system_error(run), is_json);
 }

@@ -34,6 +34,28 @@ def deployment():
         yield result
 
 
+def test_volume_manager_changes_volumes_but_not_hosts(deployment, tmp_path):
+    manager = Cluster(deployment.issue("client cinder --role volume-manager"))
+    volume = Volume(manager, "db", MIB)
+    connect_nbd(volume.attach("host0")).pwrite(b"x" * 512, 0)
+    for command in ("resize db --size 2MiB", "limit db --iops 500", "label db a=b",
+                    f"export db {tmp_path}/db.raw"):
+        manager.run(f"volume {command}")
+    assert (tmp_path / "db.raw").read_bytes()[:513] == b"x" * 512 + b"\0"
+    volume.run("detach", "--host host1 --force")
+    assert volume.get_status()["owner"] == "host0"
+    volume.run("detach", "--host host0 --force")
+    volume.run("delete")
+    for command in ("host drain host0", "host maintenance host0", "host fence host0 --force",
+                    "host remove host0 --keep-credentials", "copies pause"):
+        with pytest.raises(CommandError, match="volume-manager|administrator"):
+            manager.run(command)
+    assert manager.run("status")["hosts"] == []
+    Volume(deployment.administrator, "logs", MIB).attach("host0")
+    with pytest.raises(CommandError, match="role hypervisor"):
+        deployment.get_machine("host0").run("volume label logs a=b")
+
+
 def test_domain_uuid_is_hidden_from_http_and_read_only_clients(deployment):
     """A1: the UUID is the permission to take the domain's volumes."""
     Volume(deployment.administrator, "db", MIB)
