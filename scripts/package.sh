@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/package.sh OUTPUT_DIRECTORY
 # Builds remora, writes remora_VERSION_ARCH.deb to the directory, and prints that file's path.
+# Also writes python3-remora-openstack_VERSION_all.deb there.
 set -euo pipefail
 
 if (($# != 1)); then
@@ -37,5 +38,5 @@ END
 dpkg-buildpackage --build=binary --no-sign --no-pre-clean >&2
 
 package_name=remora_${version}_$(dpkg --print-architecture).deb
-mv "../$package_name" "$output_directory"
+mv "../$package_name" "../python3-remora-openstack_${version}_all.deb" "$output_directory"
 echo "$output_directory/$package_name"

@@ -67,6 +67,11 @@ run_qemu_stage() {
   run_pytest release tests/qemu --ignore tests/qemu/test_upgraded_guests.py
 }
 
+run_openstack_stage() {
+  for frontend in nbd vhost-user; do scripts/demo-openstack.sh --frontend $frontend; done
+  scripts/demo-openstack.sh --tempest
+}
+
 run_upgrade_stage() {
   local commit=fafb015 # Release 0.4.1; see journal/release-commits.md.
   build_release "$commit"

@@ -12,6 +12,8 @@ readonly lanes=(
   "simulator asan"
   "tsan fuzz tidy"
 )
+# These run only if they are named.
+readonly optional_lane=openstack
 readonly min_core_count_for_concurrent_lanes=16
 
 # The lanes share the release preset, so it is built before they start.
@@ -21,6 +23,7 @@ declare -rA release_targets=(
   [faults]=remora
   [package]="remora remora-bench"
   [qemu]=remora
+  [openstack]=remora
   [upgrade]="remora remora-bench"
   [tidy]=all
   [simulator]=remora-sim
@@ -29,8 +32,8 @@ declare -rA release_targets=(
 read -ra stages <<<"${*:-${lanes[*]}}"
 targets=()
 for stage in "${stages[@]}"; do
-  if [[ " ${lanes[*]} " != *" $stage "* ]]; then
-    echo "unknown stage '$stage'; expected one of: ${lanes[*]}" >&2
+  if [[ " ${lanes[*]} $optional_lane " != *" $stage "* ]]; then
+    echo "unknown stage '$stage'; expected one of: ${lanes[*]} $optional_lane" >&2
     exit 2
   fi
   read -ra targets <<<"${targets[*]} ${release_targets[$stage]:-}"
@@ -38,7 +41,7 @@ done
 
 # Prints one line for each lane, with its selected stages.
 list_lanes() {
-  for lane in "${lanes[@]}"; do
+  for lane in "${lanes[@]}" $optional_lane; do
     selected_stages=()
     for stage in $lane; do
       [[ " ${stages[*]} " != *" $stage "* ]] || selected_stages+=("$stage")

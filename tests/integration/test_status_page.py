@@ -120,8 +120,8 @@ def test_long_names_fit_numbers_sort_and_a_filter_shows_the_first_page(cluster, 
     browser.find_element(By.CSS_SELECTOR, "#volumes [data-step='1']").click()
     wait_for_texts(browser, "#volumes td:first-child", names[10:])
     assert browser.execute_script(
-        "const list = document.getElementById('volumes'); return list.scrollWidth - list.clientWidth"
-    ) == 0
+        "const list = document.getElementById('volumes');"
+        "return list.scrollWidth - list.clientWidth") == 0
     Select(browser.find_element(By.ID, "owner")).select_by_visible_text("host0")
     wait_for_text(browser, "#volumes", "1–10 of 13")
 

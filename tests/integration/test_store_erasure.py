@@ -10,7 +10,7 @@ from tests.support.guest import connect_nbd
 from tests.support.volume import Volume
 
 SECRET = b"a tenant's data." * 4096
-pytestmark = pytest.mark.cluster(nodes=4, capacity="128MiB", preallocate=True)
+pytestmark = pytest.mark.cluster(nodes=4, capacity="128MiB", preallocate="")
 
 
 @pytest.fixture

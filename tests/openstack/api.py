@@ -47,7 +47,8 @@ class Api:
     def wait_for_status(self, path: str, expected_status: str) -> Json:
         def has_status(resource: Json) -> bool:
             assert not resource["status"].lower().startswith("error"), resource
-            return resource["status"] == expected_status and not resource.get("OS-EXT-STS:task_state")
+            return (resource["status"] == expected_status
+                    and not resource.get("OS-EXT-STS:task_state"))
         return wait_until(lambda: self.get_resource(path), has_status,
                           f"{path} to be {expected_status}", timeout_s=600)
 

@@ -26,7 +26,8 @@ def run_demo() -> None:
     arguments.logs.mkdir(parents=True, exist_ok=True)
     log_directory = Path(tempfile.mkdtemp(prefix="run-", dir=arguments.logs.resolve()))
     print(f"Starting remora and OpenStack; the logs are in {log_directory}")
-    with report_duration("Passed"), run_cloud(directory, log_directory, arguments.frontend) as cloud:
+    with (report_duration("Passed"),
+          run_cloud(directory, log_directory, arguments.frontend) as cloud):
         if arguments.tempest:
             run_tempest(cloud, arguments.tempest, arguments.frontend)
         else:

@@ -16,7 +16,8 @@ arguments = sys.argv[1:]
 if "-m" in arguments:
     index = arguments.index("-m") + 1
     size_mib = int(arguments[index])
-    arguments[index] = f"{size_mib * 1024 + EXTRA_KIB}K"
-    arguments = [re.sub(rf'("size":){size_mib << 20}\b', rf"\g<1>{(size_mib << 20) + EXTRA_KIB * 1024}",
-                        argument) for argument in arguments]
+    size_kib = size_mib * 1024 + EXTRA_KIB
+    arguments[index] = f"{size_kib}K"
+    arguments = [re.sub(rf'"size":{size_mib << 20}\b', f'"size":{size_kib << 10}', argument)
+                 for argument in arguments]
 os.execv(PROGRAM, [PROGRAM, *arguments])

@@ -40,8 +40,9 @@ def boot_server(cloud: Cloud, name: str, host: str) -> Server:
     with report_duration(f"{name}: booted from it on {host}"):
         server_id = cloud.api.call("POST", "compute/servers", {"server": {
             "name": name, "flavorRef": cloud.flavor_id, "networks": "none", "host": host,
-            "block_device_mapping_v2": [{"uuid": volume_id, "boot_index": 0, "source_type": "volume",
-                                         "destination_type": "volume"}]}})["server"]["id"]
+            "block_device_mapping_v2": [{
+                "uuid": volume_id, "boot_index": 0, "source_type": "volume",
+                "destination_type": "volume"}]}})["server"]["id"]
         cloud.find_instance(server_id).wait_for_agent()
     return Server(server_id, [volume_id])
 
@@ -73,14 +74,16 @@ def start_migration(cloud: Cloud, server: Server, host: str | None = None) -> No
 
 def wait_for_migration(cloud: Cloud, server: Server, *statuses: str) -> Json:
     def get_last_migration() -> Json:
-        migration: Json = max(cloud.api.call(
-            "GET", f"compute/os-migrations?instance_uuid={server.id}")["migrations"],
-            key=lambda entry: int(entry["id"]))
+        migrations: list[Json] = cloud.api.call(
+            "GET", f"compute/os-migrations?instance_uuid={server.id}")["migrations"]
+        migration = max(migrations, key=lambda entry: int(entry["id"]))
         assert migration["status"] in statuses or migration["status"] not in (
             "error", "failed", "completed"), migration
         return migration
-    return wait_until(get_last_migration, lambda migration: migration["status"] in statuses,
-                      f"a migration to be {statuses}", timeout_s=600)
+
+    def has_status(migration: Json) -> bool:
+        return migration["status"] in statuses
+    return wait_until(get_last_migration, has_status, f"a migration to be {statuses}", 600)
 
 
 def assert_volumes_follow(cloud: Cloud, server: Server) -> Instance:
@@ -177,7 +180,8 @@ def run_scenario(cloud: Cloud, frontend: str) -> None:
     old_instance = cloud.find_instance(servers[0].id)
     with report_duration(f"Evacuated {old_instance.host.name}, whose old guest is fenced,"):
         evacuate_host(cloud, old_instance, [
-            server for server in servers if cloud.find_instance(server.id).host is old_instance.host])
+            server for server in servers
+            if cloud.find_instance(server.id).host is old_instance.host])
     detach_last_volume(cloud, servers[0])
     for server, round_count in zip(servers, round_counts):
         verify_file_system(assert_volumes_follow(cloud, server), round_count)

@@ -98,7 +98,8 @@ class Services:
     def _start_keystone(self) -> None:
         self.manage_service("keystone", "db_sync")
         for command in ("fernet_setup", "credential_setup"):
-            self.manage_service("keystone", command, "--keystone-user=root", "--keystone-group=root")
+            self.manage_service("keystone", command, "--keystone-user=root",
+                                "--keystone-group=root")
         self.manage_service(
             "keystone", "bootstrap", f"--bootstrap-password={PASSWORD}",
             "--bootstrap-region-id=RegionOne",
@@ -116,7 +117,8 @@ class Services:
                     "region_id": "RegionOne"}})
 
     def _start_cinder(self) -> None:
-        shutil.copy(PACKAGE_DIRECTORY / "etc/cinder/resource_filters.json", self.directory / "cinder")
+        shutil.copy(PACKAGE_DIRECTORY / "etc/cinder/resource_filters.json",
+                    self.directory / "cinder")
         self.manage_service("cinder", "db", "sync")
         self.wait_for_port(5672)
         for module in ("api", "scheduler", "volume"):

@@ -7,9 +7,9 @@ Sections = dict[str, dict[str, object]]
 
 PASSWORD = "test"
 IDENTITY_URL = "http://127.0.0.1:5000/v3"
-ENDPOINTS = {"volumev3": "http://127.0.0.1:8776/v3/%(project_id)s", "image": "http://127.0.0.1:9292",
-             "placement": "http://127.0.0.1:8778", "network": "http://127.0.0.1:9696",
-             "compute": "http://127.0.0.1:8774/v2.1"}
+ENDPOINTS = {"volumev3": "http://127.0.0.1:8776/v3/%(project_id)s",
+             "image": "http://127.0.0.1:9292", "placement": "http://127.0.0.1:8778",
+             "network": "http://127.0.0.1:9696", "compute": "http://127.0.0.1:8774/v2.1"}
 DATABASES = ("keystone", "cinder", "glance", "placement", "neutron", "nova", "nova_api",
              "nova_cell0")
 CREDENTIALS: dict[str, object] = {

@@ -60,11 +60,11 @@ def lock_image(name: str) -> AbstractContextManager[object]:
     return lock
 
 
-def list_connected_hosts(volume: Any) -> list[str | None]:
+def list_connected_hosts(volume: Any) -> list[str]:
     """Has an element for each of Cinder's attachments that has a connector."""
     attachments = objects.VolumeAttachmentList.get_all_by_volume_id(
         cinder_context.get_admin_context(), volume.id)
-    return [entry.connector.get(CONNECTOR_HOST_KEY) for entry in attachments if entry.connector]
+    return [entry.connector.get(CONNECTOR_HOST_KEY, "") for entry in attachments if entry.connector]
 
 
 @contextmanager
@@ -197,25 +197,18 @@ class RemoraDriver(driver.VolumeDriver):
             raise exception.InvalidConnectorException(missing=CONNECTOR_HOST_KEY)
 
     def initialize_connection(self, volume: Any, connector: Json, **options: Any) -> Json:
-        """With a connection to another host, this is a live migration, which the hook handles."""
-        host = connector[CONNECTOR_HOST_KEY]
-        if set(list_connected_hosts(volume)) <= {host}:
-            self._store.grant_volume(volume.name, host)
+        self._store.connect_host(volume.name, connector[CONNECTOR_HOST_KEY],
+                                 list_connected_hosts(volume))
         return {"driver_volume_type": "remora",
                 "data": {"name": volume.name, "volume_id": volume.id, "discard": True,
                          "frontend": self.configuration.remora_frontend}}
 
     def terminate_connection(self, volume: Any, connector: Json | None, **options: Any) -> None:
-        """Fences the host of the last connection, as in an evacuation.
-
-        Another connection means a live migration. Either of its hosts may own the volume on behalf
-        of the other, so only their hooks can tell which one must lose it.
-        """
-        if not connector:
+        if not connector:  # An administrator's forced detach.
             self._store.fence_volume(volume.name, None)
-        elif (host := connector.get(CONNECTOR_HOST_KEY)) and list_connected_hosts(volume) in (
-                [], [host]):
-            self._store.fence_volume(volume.name, host)
+        elif CONNECTOR_HOST_KEY in connector:
+            self._store.disconnect_host(volume.name, connector[CONNECTOR_HOST_KEY],
+                                        list_connected_hosts(volume))
 
     # The owner's daemon creates and removes the sockets.
     def create_export(self, context: Any, volume: Any, connector: Json) -> None:

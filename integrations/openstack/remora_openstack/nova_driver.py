@@ -118,7 +118,7 @@ class MemfdBacking(config.LibvirtConfigGuestMemoryBacking):
 
 class RemoraComputeDriver(driver.LibvirtDriver):
     def init_host(self, host: str) -> None:
-        """A hot-plug's monitor process belongs to this service, so its restart may have ended it."""
+        """A hot-plug's monitor process belongs to this service, whose restart may end it."""
         super().init_host(host)
         for guest in filter(list_remora_sockets, self._host.list_guests()):
             try:
@@ -146,7 +146,8 @@ class RemoraComputeDriver(driver.LibvirtDriver):
         if connection_info["driver_volume_type"] != "remora":
             super().extend_volume(context, connection_info, instance, requested_size)
         elif guest := find_running_guest(self._host, instance):
-            if LINK_DIRECTORY / connection_info["data"]["name"] / "nbd" in list_remora_sockets(guest):
+            nbd_socket = LINK_DIRECTORY / connection_info["data"]["name"] / "nbd"
+            if nbd_socket in list_remora_sockets(guest):
                 raise exception.ExtendVolumeNotSupported()
 
     def _get_guest_memory_backing_config(self, *arguments: Any) -> Any:

@@ -109,10 +109,24 @@ class VolumeStore:
     def read_image(self, name: str, raw_path: str) -> None:
         self._cli.run_command("volume", "export", name, raw_path, "--format=raw", "--overwrite")
 
-    def grant_volume(self, name: str, host: str) -> None:
-        """Lets the libvirt hook of `host` attach a detached volume. Takes nothing from an owner."""
-        if self._cli.run_command("volume", "show", name)["owner"] is None:
+    def connect_host(self, name: str, host: str, connected_hosts: Sequence[str]) -> None:
+        """Lets the libvirt hook of `host` use a detached volume. Takes nothing from an owner.
+
+        `connected_hosts` has the host of each of Cinder's connections to the volume. Another host
+        means a live migration, which the hook prepares.
+        """
+        if (set(connected_hosts) <= {host}
+                and self._cli.run_command("volume", "show", name)["owner"] is None):
             self._cli.run_command("volume", "attach", name, f"--host={host}")
+
+    def disconnect_host(self, name: str, host: str, connected_hosts: Sequence[str]) -> None:
+        """Fences the host of the last connection, as in an evacuation.
+
+        During a live migration, either host may own the volume on behalf of the other, so only
+        their hooks can tell which one must lose it.
+        """
+        if list(connected_hosts) in ([], [host]):
+            self.fence_volume(name, host)
 
     def fence_volume(self, name: str, host: str | None) -> None:
         """Ends the access of `host`, or of any host, even if it does not answer."""
