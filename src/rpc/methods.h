@@ -141,7 +141,7 @@ inline constexpr Method<proto::ForwardedReadRequest, proto::Empty> kForwardRead{
 inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kProbeReplica{{104, "probe replica", kHosts}};
 // Succeeds if the attachment serves its volume, without reading etcd.
 inline constexpr Method<proto::CountConnectionsRequest, proto::Empty> kCheckServing{{105, "check serving", kHosts}};
-inline constexpr Method<proto::FillRequest, proto::FillResponse> kFill{{6, "fill", kHosts | kAdministrators}};
+inline constexpr Method<proto::FillRequest, proto::FillResponse> kFill{{6, "fill", kHosts | kVolumeManagers}};
 inline constexpr Method<proto::PrepareHandoverRequest, proto::PrepareHandoverResponse> kPrepareHandover{{7, "prepare handover", kHosts}};
 inline constexpr Method<proto::ReleaseRequest, proto::ReleaseResponse> kRelease{{8, "release", kHosts}};
 
