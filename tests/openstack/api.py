@@ -57,9 +57,8 @@ class Api:
         return str(self.wait_for_status(f"volumev3/volumes/{volume['id']}", "available")["id"])
 
     def upload_image(self, disk_format: str, content: bytes, **properties: str) -> str:
-        container_format = disk_format if disk_format in ("aki", "ari") else "bare"
         image = self.call("POST", "image/v2/images", {
-            "name": disk_format, "disk_format": disk_format, "container_format": container_format,
+            "name": disk_format, "disk_format": disk_format, "container_format": "bare",
             "visibility": "public", **properties})
         self.call("PUT", f"image/v2/images/{image['id']}/file", content)
         return str(image["id"])

@@ -92,8 +92,8 @@ def upload_guest_image(api: Api, directory: Path) -> str:
                    check=True)
     image_id = api.upload_image(
         "qcow2", path.read_bytes(), hw_qemu_guest_agent="yes", os_command_line=KERNEL_COMMAND_LINE,
-        kernel_id=api.upload_image("aki", (GUEST_DIRECTORY / "vmlinuz").read_bytes()),
-        ramdisk_id=api.upload_image("ari", (GUEST_DIRECTORY / "initrd").read_bytes()))
+        kernel_id=api.upload_image("raw", (GUEST_DIRECTORY / "vmlinuz").read_bytes()),
+        ramdisk_id=api.upload_image("raw", (GUEST_DIRECTORY / "initrd").read_bytes()))
     path.unlink()
     return image_id
 
@@ -109,7 +109,8 @@ def run_cloud(directory: Path, log_directory: Path, frontend: str) -> Iterator[C
                                 for path in deployment.directory.glob("*.log")])
         start_cluster(deployment, host_count=HOST_COUNT)
         hosts = {name: stack.enter_context(run_libvirt_host(
-            deployment, name, Path(__file__).with_name("emulator.py"))) for name in COMPUTE_HOSTS}
+            deployment, name, Path(__file__).with_name("emulator.py"), ("qemu", "nodedev", "secret")))
+            for name in COMPUTE_HOSTS}
         write_service_configs(directory, deployment.issue("client cinder --role volume-manager"),
                               frontend)
         services = Services(directory, log_directory)

@@ -198,8 +198,8 @@ class LibvirtHost(GuestShell):
 
 
 @contextmanager
-def run_libvirt_host(deployment: Deployment, name: str,
-                     emulator: Path | None = None) -> Iterator[LibvirtHost]:
+def run_libvirt_host(deployment: Deployment, name: str, emulator: Path | None = None,
+                     drivers: Sequence[str] = ("qemu",)) -> Iterator[LibvirtHost]:
     """QEMU runs as libvirt-qemu, outside the group of the sockets, as on a packaged host."""
     host_directory = deployment.directory / name
     directory = host_directory / "libvirt"
@@ -217,7 +217,7 @@ def run_libvirt_host(deployment: Deployment, name: str,
             ["unshare", "--mount", "--uts", "--pid", "--mount-proc", "--kill-child",
              Path(__file__).with_name("libvirt_host.sh"), directory, name,
              deployment.get_machine(name).directory, str(QEMU_GROUP_ID),
-             BUILD_DIRECTORY / "remora"], stdin=subprocess.DEVNULL) as process:
+             BUILD_DIRECTORY / "remora", *drivers], stdin=subprocess.DEVNULL) as process:
         host = LibvirtHost(name, directory, process.pid)
         try:
             yield host

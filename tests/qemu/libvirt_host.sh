@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: libvirt_host.sh DIRECTORY HOST_NAME CLUSTER_DIRECTORY QEMU_GROUP_ID REMORA
+# Usage: libvirt_host.sh DIRECTORY HOST_NAME CLUSTER_DIRECTORY QEMU_GROUP_ID REMORA DRIVER...
 # Runs libvirtd as one hypervisor, with remora's hook installed and its socket in DIRECTORY.
 # Must be the first process of new mount, PID and UTS namespaces: it replaces /etc, /run and /var.
 set -euo pipefail
@@ -55,8 +55,10 @@ namespaces = []
 cgroup_controllers = []
 stdio_handler = "file"
 END
-# The other drivers would manage the machine's networks, firewall and devices.
-ln -s /usr/lib/*/libvirt/connection-driver/libvirt_driver_qemu.so "$directory/drivers"
+# Other drivers would manage the machine's networks, firewall and devices.
+for driver in "${@:6}"; do
+  ln -s /usr/lib/*/libvirt/connection-driver/"libvirt_driver_$driver.so" "$directory/drivers"
+done
 
 # As process 1, this shell reaps the QEMU processes. It starts libvirtd again if a test ends it.
 while LIBVIRT_DRIVER_DIR=$directory/drivers libvirtd; do :; done

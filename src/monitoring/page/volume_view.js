@@ -1,7 +1,8 @@
 // Renders the selected volume: its members, and a map of its chunks beside its latency.
 
 import {
-  createElement, createHostLink, createLegend, createNote, getLinkTarget, renderContent,
+  createElement, createHostLink, createLegend, createNote, createTable, getLinkTarget,
+  renderContent,
 } from './dom.js';
 import {formatBytes, formatEnum, formatLatency, formatPercent, sumValues} from './format.js';
 
@@ -64,6 +65,18 @@ function createMember(member) {
                        createHostLink(member.host), ` ${details.filter(Boolean).join(', ')}`);
 }
 
+function createSnapshotTable(snapshots) {
+  return createElement('div.list', {}, createTable(
+    ['Snapshot', 'Created', 'Size', 'Retained', 'Clones', 'Attached to'],
+    snapshots.map(snapshot => [
+      `${snapshot.name}${snapshot.is_deleting ? ' (deleting)' : ''}`,
+      new Date(snapshot.unix_time_us / 1000).toLocaleString('en-GB'),
+      formatBytes(snapshot.size_bytes),
+      snapshot.retained_bytes ? formatBytes(snapshot.retained_bytes) : 'unknown',
+      String(snapshot.clone_count), snapshot.attached_hosts.join(', '),
+    ])));
+}
+
 // `volume` is a VolumeStatus.
 export function renderVolume(volume, chart) {
   const destination = volume.migration_destination;
@@ -71,6 +84,8 @@ export function renderVolume(volume, chart) {
     createHeading(volume.name, [
       `${volume.allocated_bytes ? formatBytes(volume.allocated_bytes) : 'an unknown part'} of ` +
           `${formatBytes(volume.size_bytes)} written`,
+      volume.retained_bytes > 0 && `${formatBytes(volume.retained_bytes)} only in snapshots`,
+      volume.parent && `clone of ${volume.parent}`,
       volume.owner ? `attached to ${volume.owner}` : 'detached',
       destination && `migrating to ${destination}`,
       volume.vm && `VM ${volume.vm.name}`,
@@ -81,7 +96,8 @@ export function renderVolume(volume, chart) {
     createElement('div.members', {}, volume.members.map(createMember)),
     volume.wait_reason !== '' && createNote(`Waiting: ${volume.wait_reason}`),
     createElement('div.panes', {}, createChunkPane(volume),
-                  createPane('Latency', chart.describeLoad(), chart.createChart())));
+                  createPane('Latency', chart.describeLoad(), chart.createChart())),
+    volume.snapshots.length > 0 && createSnapshotTable(volume.snapshots));
 }
 
 export function renderVolumeError(name, message) {
