@@ -67,16 +67,22 @@ def detach_last_volume(cloud: Cloud, server: Server) -> None:
     assert get_volume_status(cloud, volume_id)["owner"] is None
 
 
-def start_migration(cloud: Cloud, server: Server, host: str | None = None) -> None:
+def list_migrations(cloud: Cloud, server: Server) -> list[Json]:
+    return list(cloud.api.call(
+        "GET", f"compute/os-migrations?instance_uuid={server.id}")["migrations"])
+
+
+def start_migration(cloud: Cloud, server: Server) -> None:
+    earlier_count = len(list_migrations(cloud, server))
     cloud.api.call("POST", f"compute/servers/{server.id}/action",
-                   {"os-migrateLive": {"host": host, "block_migration": "auto"}})
+                   {"os-migrateLive": {"host": None, "block_migration": "auto"}})
+    wait_until(lambda: len(list_migrations(cloud, server)) > earlier_count,
+               description="the migration's record")
 
 
 def wait_for_migration(cloud: Cloud, server: Server, *statuses: str) -> Json:
     def get_last_migration() -> Json:
-        migrations: list[Json] = cloud.api.call(
-            "GET", f"compute/os-migrations?instance_uuid={server.id}")["migrations"]
-        migration = max(migrations, key=lambda entry: int(entry["id"]))
+        migration = max(list_migrations(cloud, server), key=lambda entry: int(entry["id"]))
         assert migration["status"] in statuses or migration["status"] not in (
             "error", "failed", "completed"), migration
         return migration
