@@ -21,6 +21,8 @@ from tests.support.waiting import wait_until
 
 COMPUTE_HOSTS = ("host0", "host1", "host2")
 HOST_COUNT = 6
+EMULATOR = Path(__file__).with_name("emulator.py")
+DRIVERS = ("qemu", "nodedev", "secret")  # Of libvirt.
 
 
 @dataclass
@@ -108,9 +110,8 @@ def run_cloud(directory: Path, log_directory: Path, frontend: str) -> Iterator[C
         stack.callback(lambda: [shutil.copy(path, log_directory / f"remora-{path.name}")
                                 for path in deployment.directory.glob("*.log")])
         start_cluster(deployment, host_count=HOST_COUNT)
-        hosts = {name: stack.enter_context(run_libvirt_host(
-            deployment, name, Path(__file__).with_name("emulator.py"), ("qemu", "nodedev", "secret")))
-            for name in COMPUTE_HOSTS}
+        hosts = {name: stack.enter_context(run_libvirt_host(deployment, name, EMULATOR, DRIVERS))
+                 for name in COMPUTE_HOSTS}
         write_service_configs(directory, deployment.issue("client cinder --role volume-manager"),
                               frontend)
         services = Services(directory, log_directory)
