@@ -94,10 +94,12 @@ def wait_for_migration(cloud: Cloud, server: Server, *statuses: str) -> Json:
 
 def assert_volumes_follow(cloud: Cloud, server: Server) -> Instance:
     instance = cloud.find_instance(server.id)
+
+    def is_local(status: Json) -> bool:
+        return (status["owner"] == instance.host.name and is_converged(status)
+                and status["migration_destination"] is None)
     for volume_id in server.volume_ids:
-        wait_until(lambda: get_volume_status(cloud, volume_id),
-                   lambda status: status["owner"] == instance.host.name and is_converged(status)
-                   and status["migration_destination"] is None, "a local copy")
+        wait_until(lambda: get_volume_status(cloud, volume_id), is_local, "a local copy")
     return instance
 
 
