@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "simulation/fleet/fleet_command_line.h"
 #include "simulation/fleet/steps.h"
 
 namespace remora::fleet {
@@ -42,20 +43,13 @@ absl::Status run_steps(const FleetOptions& options, const std::vector<std::strin
 }
 
 void add_options(CLI::App& app, FleetOptions& options) {
-  app.option_defaults()->always_capture_default();
-  app.add_option("--hosts", options.host_count)->check(CLI::Range(10, 2000));
-  // Four members need four domains, also while one is lost.
-  app.add_option("--domains", options.domain_count)->check(CLI::Range(5, 1000));
-  app.add_option("--volumes-per-host", options.volumes_per_host)->check(CLI::Range(8, 200));
+  add_fleet_options(app, options);
   app.add_option("--batch-size", options.batch_size, "As for `remora host patch`")
       ->check(CLI::Range(1, 1000));
-  app.add_option("--copy-rate", options.copy_mib_per_second, "MiB/s into and out of each host")
-      ->check(CLI::Range(1, 100'000));
   app.add_option("--timer-scale", options.timer_scale, "Lengthens the product's polls and delays")
       ->check(CLI::Range(1, 200));
   app.add_option("--failovers", options.failover_count, "Leaders that crash in each patch cycle")
       ->check(CLI::Range(0, 100));
-  app.add_option("--seed", options.seed, "Of the volume sizes");
   app.add_flag("--progress", options.prints_progress, "Print the orchestrator's progress");
 }
 

@@ -1,14 +1,20 @@
 // The options of remora-fleet, which docs/scale.md describes.
 #pragma once
 
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <string>
+
 #include "base/types.h"
 #include "io/event_loop.h"
 
 namespace remora::fleet {
 
 // The modelled fleet.
-inline constexpr uint64_t kMinVolumeBytes = 50 * kGiB;
-inline constexpr uint64_t kMaxModelledVolumeBytes = 500 * kGiB;
+inline constexpr uint64_t kMinVmBytes = 50 * kGiB;
+inline constexpr uint64_t kMaxVmBytes = 500 * kGiB;
+inline constexpr int kMaxVmsPerHost = 48;
 inline constexpr int kStoresPerHost = 4;
 inline constexpr uint64_t kCapacityBytesPerGuest = 1024 * kGiB;
 // The mean of one database at 20,000 writes/s and 47 guests at 100, if no block is written twice.
@@ -16,6 +22,8 @@ inline constexpr double kChangeBytesPerSecond = 2 * kMiB;
 inline constexpr Duration kMemoryCopyTime = 6s;
 inline constexpr Duration kRebootTime = 10min;
 inline constexpr Duration kModelledReplacementDelay = 10min;
+
+inline std::string get_host_name(int index) { return fmt::format("host{}", index); }
 
 struct FleetOptions {
   int host_count = 600;
@@ -30,6 +38,16 @@ struct FleetOptions {
   uint64_t seed = 1;
   bool prints_progress = false;
 
+  int get_volume_count() const { return host_count * volumes_per_host; }
+  // A volume's share of its VM's size, writes and migration time.
+  double get_vm_share() const { return std::min(1.0, 1.0 * kMaxVmsPerHost / volumes_per_host); }
+  double get_change_bytes_per_second() const { return kChangeBytesPerSecond * get_vm_share(); }
+  uint64_t get_store_capacity_bytes() const {
+    return std::min(volumes_per_host, kMaxVmsPerHost) * kCapacityBytesPerGuest / kStoresPerHost;
+  }
+  std::string get_domain_name(int host_index) const {
+    return fmt::format("rack{}", host_index % domain_count);
+  }
   Duration convert_to_scheduler_time(Duration modelled_time) const {
     return modelled_time / timer_scale;
   }

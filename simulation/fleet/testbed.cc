@@ -1,8 +1,7 @@
 #include "simulation/fleet/testbed.h"
 
-#include <random>
-
 #include "base/status_macros.h"
+#include "simulation/fleet/volume_sizes.h"
 #include "simulation/hosts/invariants.h"
 
 namespace remora::fleet {
@@ -19,15 +18,14 @@ constexpr Duration kIdleMargin = 12s;
 Testbed::Testbed(const FleetOptions& options)
     : options_(options), leader_(client.process, client.network, {"placement0:1", "placement1:1"}) {
   rates = {options.copy_mib_per_second * kMiB * options.timer_scale,
-           kChangeBytesPerSecond * options.timer_scale, 500ms};
+           options.get_change_bytes_per_second() * options.timer_scale, 500ms};
   fleet.get_data().set_rates(rates);
   replacement_delay = options.convert_to_scheduler_time(kModelledReplacementDelay);
   fabric.get_options().split_probability = 0;
   scale_latency(fabric.get_options().latency);
   scale_etcd_latencies(client);
   for (int index = 0; index < options.host_count; ++index) {
-    add_host(get_host_name(index), fmt::format("rack{}", index % options.domain_count),
-             kStoresPerHost, options.volumes_per_host * kCapacityBytesPerGuest / kStoresPerHost);
+    add_host(get_host_name(index), options.get_domain_name(index), kStoresPerHost, options.get_store_capacity_bytes());
     scale_etcd_latencies(hosts.at(get_host_name(index)));
   }
   for (const char* name : {"placement0", "placement1"}) scale_etcd_latencies(start_instance(name));
@@ -57,16 +55,10 @@ absl::Status Testbed::call_leader(const rpc::Method<Request, Response>& method,
   return status;
 }
 
-// Sizes are log-uniform, with a mean of 195 GiB.
 absl::Status Testbed::create_volumes() {
-  std::mt19937_64 random(options_.seed);
-  std::uniform_real_distribution<double> log_size(std::log(kMinVolumeBytes / kGiB),
-                                                  std::log(kMaxModelledVolumeBytes / kGiB));
-  for (int index = 0; index < options_.host_count * options_.volumes_per_host; ++index) {
-    proto::CreateVolumeRequest request;
-    request.set_name(fmt::format("volume{}", index));
-    request.set_size_bytes(std::llround(std::exp(log_size(random))) * kGiB);
-    request.set_host(get_host_name(index % options_.host_count));
+  VolumeSizes sizes(options_);
+  for (int index = 0; index < options_.get_volume_count(); ++index) {
+    const proto::CreateVolumeRequest request = sizes.make_request(index);
     REMORA_RETURN_IF_ERROR(call_leader(rpc::kCreateVolume, request));
     REMORA_RETURN_IF_ERROR(attach_volume(request.name(), request.host()));
   }

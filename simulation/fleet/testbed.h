@@ -20,7 +20,6 @@ class Testbed : public placement::FakeCluster {
 
   const FleetOptions& get_options() const { return options_; }
   cli::LeaderClient& get_leader() { return leader_; }
-  static std::string get_host_name(int index) { return fmt::format("host{}", index); }
   // These two are totals since the start.
   double get_modelled_hours() const;
   double get_copied_tib();

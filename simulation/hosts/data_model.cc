@@ -23,7 +23,12 @@ DataModel::DataModel(EventLoop& loop, KeyValueStore& key_values, DataRates rates
       records_(
           key_values, metadata::kVolumePrefix,
           [this](const std::string& /*key*/, const auto* previous, const auto* current) {
-            if (current == nullptr) return void(volumes_.erase(VolumeId(previous->record.id())));
+            if (current == nullptr) {
+              volume_by_id_.erase(VolumeId(previous->record.id()));
+              volumes_.erase(VolumeId(previous->record.id()));
+              return;
+            }
+            volume_by_id_[VolumeId(current->record.id())] = current;
             apply_record(previous != nullptr ? &previous->record : nullptr, current->record);
           },
           [] {}) {}
@@ -76,8 +81,13 @@ void DataModel::delete_replica(ReplicaId id) {
   ++replica.store->host->storage_version;
 }
 
+const metadata::VersionedVolume* DataModel::find_volume(VolumeId volume) const {
+  const auto found = volume_by_id_.find(volume);
+  return found != volume_by_id_.end() ? found->second : nullptr;
+}
+
 const proto::VolumeRecord* DataModel::find_record(VolumeId volume) const {
-  const auto* entry = records_.find(metadata::get_volume_key(volume));
+  const auto* entry = find_volume(volume);
   return entry != nullptr ? &entry->record : nullptr;
 }
 

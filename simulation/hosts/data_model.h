@@ -81,7 +81,8 @@ class DataModel {
   const std::map<std::string, ModelledHost>& get_hosts() const { return hosts_; }
   const ModelledStore& get_store(StoreId store) const { return stores_.at(store); }
   const std::set<VolumeId>& get_volumes() const { return volumes_; }
-  // These two return null for an unknown or deleted id. Results last until the next record change.
+  // These three return null for an unknown or deleted id. Results last until the next record change.
+  const metadata::VersionedVolume* find_volume(VolumeId volume) const;
   const proto::VolumeRecord* find_record(VolumeId volume) const;
   const ModelledReplica* find_replica(ReplicaId id) const;
   // Counts the hosts with a member of `record` whose replica exists and satisfies `predicate`.
@@ -117,6 +118,7 @@ class DataModel {
   std::map<StoreId, ModelledStore> stores_;
   std::set<VolumeId> volumes_;
   absl::flat_hash_map<ReplicaId, ModelledReplica> replicas_;  // Never iterated.
+  absl::flat_hash_map<VolumeId, const metadata::VersionedVolume*> volume_by_id_;  // Never iterated.
   std::set<ReplicaId> deleted_replicas_;  // A lagging record must not revive them.
   std::set<ReplicaId> unfinished_fills_;
   uint64_t copied_bytes_ = 0;

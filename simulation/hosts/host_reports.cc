@@ -32,6 +32,32 @@ proto::HostReport make_host_report(const DataModel& data, const std::string& hos
   return report;
 }
 
+proto::Inventory make_inventory(const DataModel& data, const proto::HostRecord& record) {
+  const ModelledHost& host = data.get_hosts().at(record.name());
+  proto::Inventory inventory;
+  *inventory.mutable_host() = record;
+  for (const auto& [name, other] : data.get_hosts()) inventory.add_registered_hosts(name);
+  for (const StoreId store_id : host.stores) {
+    inventory.add_store_ids(store_id.value());
+    proto::Inventory::Store& store = *inventory.add_stores();
+    store.set_id(store_id.value());
+    for (const ReplicaId id : host.replicas) {
+      const ModelledReplica& replica = *data.find_replica(id);
+      const metadata::VersionedVolume* volume = data.find_volume(replica.volume);
+      if (volume == nullptr || replica.store != &data.get_store(store_id)) continue;
+      store.add_volume_ids(replica.volume.value());
+      proto::Inventory::Replica& entry = *inventory.add_replicas();
+      entry.set_id(id.value());
+      entry.set_volume_id(replica.volume.value());
+      *entry.mutable_record()->mutable_record() = volume->record;
+      entry.mutable_record()->set_revision(volume->revision);
+      entry.set_promised_epoch(volume->record.epoch());
+      entry.set_commit_point(kModelledCommitPoint.value());
+    }
+  }
+  return inventory;
+}
+
 absl::StatusOr<proto::InspectReplicaResponse> inspect_replica(const DataModel& data, ReplicaId id) {
   const ModelledReplica* replica = data.find_replica(id);
   const proto::VolumeRecord* record = replica ? data.find_record(replica->volume) : nullptr;

@@ -77,6 +77,9 @@ void SimulatedHost::add_handlers() {
                         if (request.revision() != 0 && remembers_leader_) last = request;
                         responder.reply(last);
                       });
+  server_.add_handler(rpc::kGetInventory, [this](const auto&, rpc::Responder responder) {
+    responder.reply(make_inventory(data_, record_));
+  });
   server_.add_handler(rpc::kInspectReplica, [this](const auto& request, rpc::Responder responder) {
     // The model stores no record on a member, so it confirms each change at once.
     if (request.required_revision() != 0) return responder.reply();

@@ -8,8 +8,8 @@
 
 namespace remora::metadata {
 
-// Twice the largest measured cluster. Its records fill about 40 MB of etcd.
-inline constexpr size_t kMaxVolumeCount = 100'000;
+// A fifth above the largest measured cluster: see docs/scale.md.
+inline constexpr size_t kMaxVolumeCount = 300'000;
 
 // Lower limits would let a full request queue outlast a guest's I/O timeout.
 inline constexpr uint64_t kMinIops = 100;
