@@ -46,8 +46,7 @@ void DataModel::add_host(const std::string& name, const std::string& domain, int
 void DataModel::set_host_online(const std::string& name, bool is_online) {
   ModelledHost& host = hosts_.at(name);
   if (std::exchange(host.is_online, is_online) == is_online) return;
-  for (auto& [other_name, other] : hosts_) ++other.owner_version;
-  ++host.storage_version;
+  invalidate_reports(host);
   const Instant now = loop_.get_time();
   const Duration downtime = now - std::exchange(host.change_time, now);
   if (!is_online) return;
@@ -68,8 +67,17 @@ void DataModel::set_host_online(const std::string& name, bool is_online) {
 
 void DataModel::fail_store(StoreId store) {
   stores_.at(store).is_failed = true;
-  ++stores_.at(store).host->storage_version;
-  for (auto& [name, host] : hosts_) ++host.owner_version;
+  invalidate_reports(*stores_.at(store).host);
+}
+
+// Also those of the owners of its replicas.
+void DataModel::invalidate_reports(ModelledHost& host) {
+  ++host.storage_version;
+  for (const ReplicaId id : host.replicas) {
+    const proto::VolumeRecord* record = find_record(replicas_.at(id).volume);
+    if (record != nullptr && record->has_attachment())
+      ++hosts_.at(record->attachment().host()).owner_version;
+  }
 }
 
 void DataModel::delete_replica(ReplicaId id) {

@@ -81,7 +81,8 @@ class DataModel {
   const std::map<std::string, ModelledHost>& get_hosts() const { return hosts_; }
   const ModelledStore& get_store(StoreId store) const { return stores_.at(store); }
   const std::set<VolumeId>& get_volumes() const { return volumes_; }
-  // These three return null for an unknown or deleted id. Results last until the next record change.
+  // These three return null for an unknown or deleted id. Results last until the next record
+  // change.
   const metadata::VersionedVolume* find_volume(VolumeId volume) const;
   const proto::VolumeRecord* find_record(VolumeId volume) const;
   const ModelledReplica* find_replica(ReplicaId id) const;
@@ -102,6 +103,7 @@ class DataModel {
 
   void apply_record(const proto::VolumeRecord* previous, const proto::VolumeRecord& record);
   void create_replica(const proto::VolumeRecord& record, const proto::Member& member);
+  void invalidate_reports(ModelledHost& host);
   void notify_owner(const proto::VolumeRecord& record);
   void add_fill(ReplicaId id);
   std::vector<const ModelledHost*> list_sources(const proto::VolumeRecord& record) const;
@@ -117,7 +119,7 @@ class DataModel {
   std::map<std::string, ModelledHost> hosts_;
   std::map<StoreId, ModelledStore> stores_;
   std::set<VolumeId> volumes_;
-  absl::flat_hash_map<ReplicaId, ModelledReplica> replicas_;  // Never iterated.
+  absl::flat_hash_map<ReplicaId, ModelledReplica> replicas_;                      // Never iterated.
   absl::flat_hash_map<VolumeId, const metadata::VersionedVolume*> volume_by_id_;  // Never iterated.
   std::set<ReplicaId> deleted_replicas_;  // A lagging record must not revive them.
   std::set<ReplicaId> unfinished_fills_;

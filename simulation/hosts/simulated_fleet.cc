@@ -11,7 +11,8 @@ SimulatedFleet::SimulatedFleet(EventLoop& loop, KeyValueStore& key_values, DataR
                    if (previous == nullptr) return;
                    violation_.Update(check_record_change(data_, *previous, current));
                  },
-             .on_member_progress = std::bind_front(&SimulatedFleet::advance_owner, this)}) {}
+             .on_member_progress = std::bind_front(&SimulatedFleet::advance_owner, this)}),
+      directory_(key_values, [] {}) {}
 
 void SimulatedFleet::start_host(const std::string& name, const std::string& listen_address,
                                 HostIo io) {
@@ -20,7 +21,7 @@ void SimulatedFleet::start_host(const std::string& name, const std::string& list
   record.set_name(name);
   record.set_address(listen_address);
   record.set_boot_count(++host.boot_count);
-  host.process.emplace(io, data_, running_hosts_, std::move(record));
+  host.process.emplace(io, data_, directory_, running_hosts_, std::move(record));
 }
 
 std::vector<std::string> SimulatedFleet::list_guests(const std::string& name) const {

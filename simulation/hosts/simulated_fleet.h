@@ -44,6 +44,7 @@ class SimulatedFleet {
   absl::Status violation_;
   RunningHosts running_hosts_;
   DataModel data_;
+  metadata::HostDirectory directory_;  // One for each host would take gigabytes.
   std::map<std::string, Host> hosts_;
 };
 

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "metadata/keys.h"
-#include "metadata/report_digest.h"
 #include "proto/attachments.pb.h"
 #include "proto/copy_limits.pb.h"
 #include "proto/maintenance.pb.h"
@@ -18,19 +17,18 @@ absl::Status make_not_owned_error(const std::string& host, VolumeId volume) {
 
 }  // namespace
 
-SimulatedHost::SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers,
-                             proto::HostRecord record)
+SimulatedHost::SimulatedHost(HostIo io, DataModel& data, const metadata::HostDirectory& directory,
+                             RunningHosts& peers, proto::HostRecord record)
     : io_(io),
       data_(data),
       peers_(peers),
       record_(std::move(record)),
-      directory_(io.key_values, [] {}),
       channels_(io.loop, io.network, [](const std::string& /*host*/) { return std::string(); }),
       context_{
           .loop = io.loop,
           .key_values = io.key_values,
           .channels = channels_,
-          .directory = directory_,
+          .directory = directory,
           .host_name = record_.name(),
       } {
   const std::string& name = record_.name();
@@ -69,7 +67,8 @@ std::vector<std::string> SimulatedHost::list_guests() const {
 
 void SimulatedHost::add_handlers() {
   server_.add_handler(rpc::kGetHostReport, [this](const auto& request, rpc::Responder responder) {
-    responder.reply({.body = view_text(encode_report(request.known_digest()))});
+    update_report();
+    responder.reply(history_.make_reply(request.known_version()));
   });
   server_.add_handler(rpc::kExchangeLeaderRevision,
                       [this, last = proto::LeaderRevision()](const auto& request,
@@ -260,30 +259,27 @@ void SimulatedHost::close_owner(VolumeId volume) {
   owner_version_.reset();
 }
 
-// Without the caches, a fleet's polls would occupy most of its thread.
-std::string SimulatedHost::encode_report(uint64_t known_digest) {
+// Rebuilding the unchanged parts would occupy most of a fleet's thread.
+void SimulatedHost::update_report() {
   const ModelledHost& host = data_.get_hosts().at(record_.name());
-  if (std::exchange(storage_version_, host.storage_version) != host.storage_version) {
-    storage_encoding_ = make_host_report(data_, record_.name()).SerializeAsString();
-  }
-  if (std::exchange(owner_version_, host.owner_version) != host.owner_version) {
-    owner_report_.Clear();
+  if (report_filter_) storage_version_ = owner_version_ = std::nullopt;
+  const bool has_storage_changed = storage_version_ != host.storage_version;
+  const bool have_owners_changed = owner_version_ != host.owner_version;
+  proto::HostReport report;
+  if (has_storage_changed) report = make_host_report(data_, record_.name());
+  if (have_owners_changed) {
     for (const auto& [volume, owner] : owners_) {
-      if (owner->get_epoch() != Epoch()) *owner_report_.add_owned_volumes() = owner->make_report();
+      if (owner->get_epoch() != Epoch()) *report.add_owned_volumes() = owner->make_report();
     }
-    metadata::abbreviate_report(owner_report_, 0);
   }
   if (report_filter_) {
-    proto::HostReport report = owner_report_;
-    report.MergeFromString(storage_encoding_);
     report_filter_(report);
-    metadata::abbreviate_report(report, known_digest);
-    return report.SerializeAsString();
+  } else {
+    storage_version_ = host.storage_version;
+    owner_version_ = host.owner_version;
   }
-  proto::HostReport abbreviated;
-  abbreviated.set_owned_volumes_digest(owner_report_.owned_volumes_digest());
-  const bool is_known = known_digest == abbreviated.owned_volumes_digest();
-  return storage_encoding_ + (is_known ? abbreviated : owner_report_).SerializeAsString();
+  if (have_owners_changed) history_.record_owned_volumes(report);
+  if (has_storage_changed) history_.record_storage(std::move(report));
 }
 
 void SimulatedHost::reply_with_epoch(VolumeId volume, rpc::Responder& responder) const {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "metadata/report_history.h"
 #include "rpc/server.h"
 #include "simulation/hosts/data_model.h"
 #include "simulation/hosts/simulated_owner.h"
@@ -27,14 +28,15 @@ struct HostIo {
 };
 
 // One boot of a host that stores no data. Toward the placement service and etcd it acts as a Node:
-// it registers, answers the host-control RPCs, keeps a Node's three watches, deletes tombstones and
+// it registers, answers the host-control RPCs, watches its attachments, deletes tombstones and
 // writes watermarks. It cannot abort a migration or serve `volume verify`.
 // It is online from its registration, and destruction is a crash.
 // Thread ownership: the event loop's thread.
 class SimulatedHost {
  public:
   // `record` has the name, the address to listen on and the boot count. The rest is from `data`.
-  SimulatedHost(HostIo io, DataModel& data, RunningHosts& peers, proto::HostRecord record);
+  SimulatedHost(HostIo io, DataModel& data, const metadata::HostDirectory& directory,
+                RunningHosts& peers, proto::HostRecord record);
   ~SimulatedHost();
 
   // Returns null unless the host has an attachment of `volume`.
@@ -69,7 +71,7 @@ class SimulatedHost {
                       ClaimKind kind, rpc::Responder responder);
   SimulatedOwner& open_owner(const proto::Attachment& identity, const VersionedVolume& volume);
   void close_owner(VolumeId volume);
-  std::string encode_report(uint64_t known_digest);
+  void update_report();
   void reply_with_epoch(VolumeId volume, rpc::Responder& responder) const;
   SimulatedOwner* find_remote_owner(const std::string& host, VolumeId volume) const;
   proto::Attachment make_identity(bool is_internal) const;
@@ -80,18 +82,15 @@ class SimulatedHost {
   DataModel& data_;
   RunningHosts& peers_;
   proto::HostRecord record_;
-  metadata::HostDirectory directory_;
-  // These two are unused, but part of a HostContext.
-  rpc::HostChannels channels_;
+  rpc::HostChannels channels_;  // Unused, but part of a HostContext.
   HostContext context_;
   rpc::Server server_;
   std::unique_ptr<Listener> listener_;
   std::map<VolumeId, std::unique_ptr<SimulatedOwner>> owners_;
   std::map<VolumeId, std::string> prepared_sources_;
-  // The two parts of the report, each with the ModelledHost's version while it is valid.
-  std::string storage_encoding_;
+  metadata::ReportHistory history_{io_.loop.draw_random()};
+  // The ModelledHost's versions, while those parts of `history_` are current.
   std::optional<uint64_t> storage_version_;
-  proto::HostReport owner_report_;
   std::optional<uint64_t> owner_version_;
   ReportFilter report_filter_;
   bool remembers_leader_ = true;

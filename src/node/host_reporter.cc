@@ -1,6 +1,5 @@
 #include "node/host_reporter.h"
 
-#include "metadata/report_digest.h"
 #include "node/volume_loads.h"
 #include "proto/maintenance.pb.h"
 #include "replication/protocol/command_deadline.h"
@@ -15,7 +14,7 @@ HostReporter::HostReporter(const HostContext& host, const StoreSet& stores, Work
       poll_core_wait_(poll_core_wait),
       last_parts_(workers.get_count()) {
   server.add_handler(rpc::kGetHostReport, [this](const auto& request, rpc::Responder responder) {
-    send_report(request.known_digest(), std::move(responder));
+    send_report(request.known_version(), std::move(responder));
   });
   server.add_handler(
       rpc::kExchangeLeaderRevision,
@@ -47,14 +46,15 @@ void HostReporter::limit_copies(const proto::StoreCopyLimits& limits, rpc::Respo
 }
 
 // A thread answers in order, so its stores' summaries are new when its part arrives.
-void HostReporter::send_report(uint64_t known_digest, rpc::Responder responder) {
+void HostReporter::send_report(uint64_t known_version, rpc::Responder responder) {
   stores_.refresh_summaries();
   workers_.query_workers(
       [](IoWorker& worker) { return worker.make_report(); },
-      [this, known_digest, responder = std::move(responder)](auto parts) mutable {
+      [this, known_version, responder = std::move(responder)](auto parts) mutable {
         proto::HostReport report = join_reports(std::move(parts));
-        metadata::abbreviate_report(report, known_digest);
-        responder.reply(report);
+        history_.record_owned_volumes(report);
+        history_.record_storage(std::move(report));
+        responder.reply(history_.make_reply(known_version));
       });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/report_history.h"
 #include "node/etcd_monitor.h"
 #include "node/store_set.h"
 #include "node/worker_set.h"
@@ -19,7 +20,7 @@ class HostReporter {
   void collect_statistics(ResultCallback<proto::HostStatistics> done);
 
  private:
-  void send_report(uint64_t known_digest, rpc::Responder responder);
+  void send_report(uint64_t known_version, rpc::Responder responder);
   proto::HostReport join_reports(std::vector<std::optional<proto::HostReport>> parts);
   void send_volume_loads(Duration interval, rpc::Responder responder);
   void send_activity(const std::string& volume_name, rpc::Responder responder);
@@ -31,6 +32,7 @@ class HostReporter {
   WorkerSet& workers_;
   const std::function<std::string()>& poll_core_wait_;
   std::vector<proto::HostReport> last_parts_;  // By worker.
+  metadata::ReportHistory history_{host_.loop.draw_random()};
   EtcdMonitor etcd_monitor_{host_.loop, host_.key_values};
   Lifetime lifetime_;
 };

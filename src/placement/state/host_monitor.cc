@@ -236,8 +236,9 @@ void HostMonitor::poll_host(const std::string& name, Duration timeout, Callback<
   host.is_report_requested = false;
   exchange_leader_revision(name);
   proto::HostReportRequest request;
-  // The reply to a pending poll could replace the state that the digest refers to.
-  if (host.applied_poll_id >= host.last_poll_id) request.set_known_digest(host.state.get_digest());
+  // The reply to a pending poll could replace the state that the version refers to.
+  if (host.applied_poll_id >= host.last_poll_id)
+    request.set_known_version(host.state.get_version());
   host.last_poll_id = ++poll_count_;
   channels_.get_channel(name).call_raw(
       rpc::kGetHostReport, {view_text(request.SerializeAsString())}, timeout,
@@ -301,6 +302,11 @@ Duration HostMonitor::draw_poll_delay() const {
 absl::Status HostMonitor::parse_report(const std::string& name, Bytes encoding) {
   if (!parsed_report_.ParseFromArray(encoding.data(), static_cast<int>(encoding.size()))) {
     return absl::InternalError("its report is malformed");
+  }
+  const uint64_t base_version = parsed_report_.base_version();
+  if (base_version != 0 && base_version != hosts_.at(name).state.get_version()) {
+    return absl::InternalError(
+        fmt::format("its report has the unknown base_version={}", base_version));
   }
   return table_.get_host(name).matches_report(parsed_report_)
              ? absl::OkStatus()

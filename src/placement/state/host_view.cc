@@ -64,6 +64,22 @@ std::vector<ReplicaView> decode_replicas(const proto::HostReport& report) {
   return replicas;
 }
 
+void update_replicas(std::vector<ReplicaView>& replicas, const std::vector<ReplicaView>& changed,
+                     const google::protobuf::RepeatedField<uint64_t>& removed_ids) {
+  for (const uint64_t id : removed_ids) {
+    const auto found = std::ranges::equal_range(replicas, ReplicaId(id), {}, &ReplicaView::id);
+    replicas.erase(found.begin(), found.end());
+  }
+  for (const ReplicaView& replica : changed) {
+    const auto next = std::ranges::lower_bound(replicas, replica.id, {}, &ReplicaView::id);
+    if (next != replicas.end() && next->id == replica.id) {
+      *next = replica;
+    } else {
+      replicas.insert(next, replica);
+    }
+  }
+}
+
 }  // namespace
 
 void HostView::apply_record(const proto::HostRecord& record) {
@@ -98,7 +114,11 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
            replica.filled_bytes != get_replica(replica.id).filled_bytes;
   };
   if (std::ranges::any_of(reported_replicas, has_fill_progress)) fill_time = time;
-  replicas = std::move(reported_replicas);
+  if (report.base_version() == 0) {
+    replicas = std::move(reported_replicas);
+  } else {
+    update_replicas(replicas, reported_replicas, report.removed_replica_ids());
+  }
   reusable_replicas.clear();
   for (const proto::RetainedReplica& retained : report.retained_replicas()) {
     if (!retained.is_reusable()) continue;

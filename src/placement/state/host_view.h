@@ -110,7 +110,7 @@ struct HostView {
   void apply_record(const proto::HostRecord& record);
   // True if `report` lists the stores of the host's record.
   bool matches_report(const proto::HostReport& report) const;
-  // `report` must match. `time` is when it was requested.
+  // `report` must match, and be complete or based on the last one. `time` is when it was requested.
   void apply_report(const proto::HostReport& report, Instant time, Duration replacement_delay);
   // True if the host, or a store of it, that has been away since `since` must be replaced.
   bool is_overdue(Instant since, Instant now, Duration replacement_delay) const {

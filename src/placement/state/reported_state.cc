@@ -12,8 +12,8 @@ void ReportedState::apply_report(proto::HostReport& report, ChangeCallback& on_c
   blocked_volumes_.clear();
   for (const uint64_t id : report.blocked_volume_ids()) blocked_volumes_.emplace(id);
   retained_replicas_.assign(report.retained_replicas().begin(), report.retained_replicas().end());
-  const uint64_t previous_digest = std::exchange(digest_, report.owned_volumes_digest());
-  if (digest_ == 0 || digest_ != previous_digest) replace_owned_volumes(report, on_change);
+  version_ = report.version();
+  update_owned_volumes(report, on_change);
 
   const auto previous_suspect = std::exchange(suspect_volumes_, {});
   for (const uint64_t id : report.suspect_volume_ids()) {
@@ -35,8 +35,11 @@ std::vector<VolumeId> ReportedState::list_owned_volumes() const {
   return {volumes.begin(), volumes.end()};
 }
 
-void ReportedState::replace_owned_volumes(proto::HostReport& report, ChangeCallback& on_change) {
-  auto previous_volumes = std::exchange(owned_volumes_, {});
+void ReportedState::update_owned_volumes(proto::HostReport& report, ChangeCallback& on_change) {
+  std::map<VolumeId, OwnedVolume> previous_volumes;  // Removed, unless `report` lists them.
+  if (report.base_version() == 0) previous_volumes.swap(owned_volumes_);
+  for (const uint64_t id : report.removed_owned_volume_ids())
+    previous_volumes.insert(owned_volumes_.extract(VolumeId(id)));
   std::string encoding;
   for (proto::OwnedVolumeReport& owned : *report.mutable_owned_volumes()) {
     const VolumeId volume(owned.volume_id());

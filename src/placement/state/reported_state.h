@@ -18,13 +18,13 @@ class ReportedState {
   // The flag is true if the host has begun to list the volume as suspect.
   using ChangeCallback = Callback<void(VolumeId, bool)>;
 
-  // Calls `on_change` for each volume whose state has changed. `report` omits its owned volumes
-  // only if it has get_digest(), and loses its read counts. An empty one clears the state.
+  // Calls `on_change` for each volume whose state has changed. `report` is complete or based
+  // on get_version(), and loses its read counts. An empty one clears the state.
   void apply_report(proto::HostReport& report, ChangeCallback& on_change);
 
   const StoreReports& get_stores() const { return stores_; }
-  // HostReport.owned_volumes_digest.
-  uint64_t get_digest() const { return digest_; }
+  // HostReport.version, or zero.
+  uint64_t get_version() const { return version_; }
   const proto::OwnedVolumeReport* find_owned_volume(VolumeId volume) const;
   std::vector<VolumeId> list_owned_volumes() const;
   bool has_owned_volume() const { return !owned_volumes_.empty(); }
@@ -42,10 +42,10 @@ class ReportedState {
     std::string encoding;  // Of `report`. Comparing it touches far less memory.
   };
 
-  void replace_owned_volumes(proto::HostReport& report, ChangeCallback& on_change);
+  void update_owned_volumes(proto::HostReport& report, ChangeCallback& on_change);
 
   StoreReports stores_;
-  uint64_t digest_ = 0;
+  uint64_t version_ = 0;
   std::map<VolumeId, OwnedVolume> owned_volumes_;
   std::set<VolumeId> suspect_volumes_;
   std::set<VolumeId> blocked_volumes_;

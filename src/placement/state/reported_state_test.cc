@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include "metadata/report_digest.h"
+#include <random>
+
+#include "metadata/report_history.h"
+#include "placement/state/host_view.h"
 
 namespace remora::placement {
 namespace {
@@ -28,12 +31,14 @@ class ReportedStateTest : public ::testing::Test {
   }
 
   std::vector<uint64_t> poll_host() {
-    reply = host_report;
-    metadata::abbreviate_report(reply, state.get_digest());
+    history.record_owned_volumes(host_report);
+    history.record_storage(host_report);
+    reply = history.make_reply(state.get_version());
     return apply_reply();
   }
 
   proto::HostReport host_report;
+  metadata::ReportHistory history{1};
   proto::HostReport reply;
   ReportedState state;
 };
@@ -65,11 +70,58 @@ TEST_F(ReportedStateTest, ReceivesAllVolumesAgainAfterAFailedPoll) {
   EXPECT_THAT(poll_host(), ElementsAre(1, 2));
 }
 
-TEST_F(ReportedStateTest, ComparesEveryReportOfAHostThatSendsNoDigest) {
-  reply = host_report;
-  EXPECT_THAT(apply_reply(), ElementsAre(1, 2));
-  reply.mutable_owned_volumes(0)->set_epoch(3);
-  EXPECT_THAT(apply_reply(), ElementsAre(1));
+TEST_F(ReportedStateTest, ReceivesACompleteReportFromAnotherProcess) {
+  poll_host();
+  history = metadata::ReportHistory(uint64_t{1} << 40);
+  host_report.mutable_owned_volumes()->RemoveLast();
+  EXPECT_THAT(poll_host(), ElementsAre(2));
+  EXPECT_EQ(reply.base_version(), 0);
+}
+
+// Epochs and sizes repeat, so entries also return to earlier values, and after their removal.
+proto::HostReport draw_report(std::mt19937& random) {
+  constexpr uint64_t kIdCount = 200;
+  proto::HostReport report;
+  for (uint64_t id = 1; id <= kIdCount; ++id) {
+    if (random() % 4 != 0) {
+      proto::OwnedVolumeReport& owned = *report.add_owned_volumes();
+      owned.set_volume_id(id);
+      owned.set_epoch(random() % 2);
+    }
+    if (random() % 4 == 0) continue;
+    report.add_replica_ids(id);
+    report.add_replica_volume_ids(id);
+    report.add_replica_bytes(random() % 2);
+    report.add_replica_filled_bytes(random() % 2);
+  }
+  return report;
+}
+
+TEST_F(ReportedStateTest, DeltasReproduceEveryReportHoweverManyThePollerMisses) {
+  std::mt19937 random(1);
+  HostView view;
+  std::map<bool, int> reply_counts;  // By whether the reply was complete.
+  for (int round = 0; round < 1000; ++round) {
+    host_report = draw_report(random);
+    history.record_owned_volumes(host_report);
+    history.record_storage(host_report);
+    if (random() % 4 != 0) continue;
+    poll_host();
+    view.apply_report(reply, Instant(), Duration());
+    ++reply_counts[reply.base_version() == 0];
+    ASSERT_EQ(std::ssize(state.list_owned_volumes()), host_report.owned_volumes_size());
+    for (const proto::OwnedVolumeReport& owned : host_report.owned_volumes()) {
+      ASSERT_EQ(state.find_owned_volume(VolumeId(owned.volume_id()))->epoch(), owned.epoch());
+    }
+    ASSERT_EQ(std::ssize(view.replicas), host_report.replica_ids_size());
+    for (int index = 0; index < host_report.replica_ids_size(); ++index) {
+      ASSERT_EQ(view.replicas[index].id.value(), host_report.replica_ids(index));
+      ASSERT_EQ(view.replicas[index].live_bytes, host_report.replica_bytes(index));
+      ASSERT_EQ(view.replicas[index].filled_bytes, host_report.replica_filled_bytes(index));
+    }
+  }
+  EXPECT_GT(reply_counts[true], 10);
+  EXPECT_GT(reply_counts[false], 10);
 }
 
 }  // namespace
