@@ -33,7 +33,7 @@ struct Node::Services {
   explicit Services(Node& node)
       : channels(node.loop_, node.network_,
                  [&node](const std::string& name) { return node.hosts_.get_address(name); }),
-        connector(node.loop_, node.hosts_, channels),
+        connector(node.loop_, node.hosts_, channels, node.options_.host_name),
         host{node.loop_,
              node.key_values_,
              channels,

@@ -24,7 +24,7 @@ class PeerConnectorTest : public rpc::RpcFixture {
   rpc::HostChannels channels{client_process, client_network, [this](const std::string& name) {
                                return directory.get_address(name);
                              }};
-  PeerConnector connector{client_process, directory, channels};
+  PeerConnector connector{client_process, directory, channels, "host0"};
 };
 
 TEST_F(PeerConnectorTest, ConnectsToANewHostOnceAndAgainAfterItsRestart) {
@@ -42,6 +42,21 @@ TEST_F(PeerConnectorTest, ConnectsToANewHostOnceAndAgainAfterItsRestart) {
   channels.get_channel("host1").call_raw(rpc::kRead, {}, 1s, [](const auto&, rpc::Payload) {});
   scheduler.run_for(1s);
   EXPECT_EQ(connection_count, 2);
+}
+
+TEST_F(PeerConnectorTest, KeepsALimitedNumberOfConnectionsInALargeCluster) {
+  for (size_t index = 0; index < 3 * PeerConnector::kMaxPeerCount; ++index) {
+    register_host(fmt::format("host{}", index), "");
+  }
+  std::set<std::string> peers;
+  rpc::HostChannels counted_channels(client_process, client_network, [&](const std::string& name) {
+    peers.insert(name);
+    return std::string();
+  });
+  const PeerConnector last_connector(client_process, directory, counted_channels, "host95");
+  scheduler.run_for(30s);
+  EXPECT_EQ(peers.size(), PeerConnector::kMaxPeerCount);
+  EXPECT_TRUE(peers.contains("host0"));
 }
 
 }  // namespace

@@ -9,16 +9,24 @@ HostChannels::HostChannels(EventLoop& loop, Network& network, AddressResolver re
         return address.empty() ? nullptr : network.connect(address, host);
       }) {}
 
+Channel& HostChannels::get_channel(const std::string& host, TrafficClass traffic_class) {
+  Entry& entry = get_entry(host, {.traffic_class = traffic_class});
+  entry.is_permanent = true;
+  return *entry.channel;
+}
+
 std::shared_ptr<Channel> HostChannels::share_channel(const std::string& host, Route route) {
+  if (!sweep_timer_.is_running()) sweep_timer_.start(kSweepInterval, [this] { sweep_channels(); });
+  return get_entry(host, route).channel;
+}
+
+HostChannels::Entry& HostChannels::get_entry(const std::string& host, Route route) {
   Entry& entry = entries_[{route, host}];
   entry.was_unused = false;
-  if (entry.channel) return entry.channel;
+  if (entry.channel) return entry;
   entry.channel = std::make_shared<Channel>(
       loop_, host, [this, host = host, route] { return open_stream(host, route); });
-  if (route.target != Route::Target::kHost && !sweep_timer_.is_running()) {
-    sweep_timer_.start(kSweepInterval, [this] { sweep_channels(); });
-  }
-  return entry.channel;
+  return entry;
 }
 
 std::unique_ptr<Stream> HostChannels::open_stream(const std::string& host, Route route) {
@@ -32,8 +40,8 @@ std::unique_ptr<Stream> HostChannels::open_stream(const std::string& host, Route
 void HostChannels::sweep_channels() {
   for (auto position = entries_.begin(); position != entries_.end();) {
     Entry& entry = position->second;
-    const bool is_unused = position->first.first.target != Route::Target::kHost &&
-                           entry.channel.use_count() == 1 && !entry.channel->has_pending_calls();
+    const bool is_unused = !entry.is_permanent && entry.channel.use_count() == 1 &&
+                           !entry.channel->has_pending_calls();
     const bool is_expired = std::exchange(entry.was_unused, is_unused) && is_unused;
     position = is_expired ? entries_.erase(position) : std::next(position);
   }

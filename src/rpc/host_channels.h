@@ -10,8 +10,8 @@
 
 namespace remora::rpc {
 
-// One thread's Channel for each host and route. One to a store or a volume is closed once it has
-// been unused for a while, because a fleet has too many for each host to stay connected to all.
+// One thread's Channel for each host and route. One from share_channel() alone is closed once it
+// has been unused for a while, because a fleet has too many for each host to stay connected to all.
 class HostChannels {
  public:
   static constexpr Duration kSweepInterval = 30s;
@@ -29,18 +29,18 @@ class HostChannels {
 
   // The reference stays valid for this object's lifetime.
   Channel& get_channel(const std::string& host,
-                       TrafficClass traffic_class = TrafficClass::kForeground) {
-    return *share_channel(host, {.traffic_class = traffic_class});
-  }
+                       TrafficClass traffic_class = TrafficClass::kForeground);
   // The channel stays open while the caller holds it, or has a call pending.
   std::shared_ptr<Channel> share_channel(const std::string& host, Route route);
 
  private:
   struct Entry {
     std::shared_ptr<Channel> channel;
+    bool is_permanent = false;
     bool was_unused = false;  // At the last sweep, and since.
   };
 
+  Entry& get_entry(const std::string& host, Route route);
   std::unique_ptr<Stream> open_stream(const std::string& host, Route route);
   void sweep_channels();
 

@@ -63,15 +63,18 @@ TEST_F(HostChannelsTest, RoutedConnectionMovesToItsServerOnceThatExists) {
   EXPECT_TRUE(call_and_wait(channels.get_channel("host1")).ok());
 }
 
-TEST_F(HostChannelsTest, ClosesOnlyRoutedChannelsThatNobodyHolds) {
+TEST_F(HostChannelsTest, ClosesOnlySharedChannelsThatNobodyHolds) {
   address = listener->get_address();
   const auto held = channels.share_channel("host1", Route::to_store(StoreId(1)));
   const std::weak_ptr released = channels.share_channel("host1", Route::to_store(StoreId(2)));
   const std::weak_ptr unrouted = channels.share_channel("host1", {});
+  channels.get_channel("host2");
+  const std::weak_ptr permanent = channels.share_channel("host2", {});
   scheduler.run_for(3 * HostChannels::kSweepInterval);
   EXPECT_EQ(channels.share_channel("host1", Route::to_store(StoreId(1))), held);
   EXPECT_TRUE(released.expired());
-  EXPECT_FALSE(unrouted.expired());
+  EXPECT_TRUE(unrouted.expired());
+  EXPECT_FALSE(permanent.expired());
 }
 
 // Replies exceed Server::kMaxQueuedBytes, so the server pauses and resumes the stream pair, while

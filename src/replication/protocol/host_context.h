@@ -35,14 +35,14 @@ struct HostContext {
                                   rpc::Route::to_store(StoreId(member.store_id()), traffic_class));
   }
 
-  // As rpc::Channel::call(), over the connection that the control thread keeps to every host. It
-  // passes two more threads, but needs no handshake.
+  // As rpc::Channel::call(), over the control thread's connection. It passes two more threads, but
+  // needs no handshake with a recent peer or one of the PeerConnector.
   template <class Request, class Response, class Function>
   void call_through_control(const std::string& host, const rpc::Method<Request, Response>& method,
                             const Request& request, Duration timeout, Function done) const {
     control_loop.post(
         [=, &channels = control_channels, done = bind_to_loop(loop, std::move(done))]() mutable {
-          channels.get_channel(host).call(method, request, timeout, std::move(done));
+          channels.share_channel(host, {})->call(method, request, timeout, std::move(done));
         });
   }
 
