@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from bench.commands import BenchmarkError, make_command, run_remora
+from bench.commands import BenchmarkError, make_command, run_command, run_remora
 from tests.support.monitoring import fetch_text
 from tests.support.waiting import wait_until
 
@@ -95,13 +95,26 @@ class ControlPlane:
         self._fleet_pid_path.write_text(str(fleet.pid))
         with self.measure_resources(report):
             if fleet.stdout is None or fleet.stdout.readline() != b"ready\n":
-                raise BenchmarkError(f"remora-live-fleet has failed: see {log.name}")
+                raise BenchmarkError(f"remora-live-fleet exited with status {fleet.wait()}: "
+                                     f"see {log.name}")
 
     def stop_fleet(self, _report: Report) -> None:
-        with contextlib.suppress(ProcessLookupError):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             os.kill(int(self._fleet_pid_path.read_text()), signal.SIGKILL)
         self.run("dev down")
         shutil.rmtree(self.directory)
+
+    def measure_registrations(self, report: Report) -> None:
+        """Needs no `up`. The first run creates the records, and the others are restarts."""
+        self.run("dev init --nodes 3")
+        self.run("dev restart etcd")
+        stat_path = Path(f"/proc/{self.find_process('etcd')['pid']}/stat")
+        for name, mode in [("first", "on"), ("coalesced", "on"), ("immediate", "off")]:
+            initial_cpu_time_s = read_cpu_time_s(stat_path)
+            report[f"{name}_ms"] = time_call_ms(run_command, make_command(
+                self.options.build / "remora-live-fleet", f"--hosts {len(self.hosts)} "
+                f"--registration-storm {mode}", "--cluster", self.directory))
+            report[f"{name}_etcd_cpu_s"] = round(read_cpu_time_s(stat_path) - initial_cpu_time_s, 1)
 
     def measure_idle_load(self, report: Report) -> None:
         with self.measure_resources(report):
@@ -185,7 +198,8 @@ class ControlPlane:
 STEPS = {"up": ControlPlane.start_fleet, "idle": ControlPlane.measure_idle_load,
          "commands": ControlPlane.time_commands, "drains": ControlPlane.drain_hosts,
          "restart": ControlPlane.restart_leader, "backup": ControlPlane.back_up_metadata,
-         "recover": ControlPlane.recover_metadata, "down": ControlPlane.stop_fleet}
+         "recover": ControlPlane.recover_metadata, "down": ControlPlane.stop_fleet,
+         "registrations": ControlPlane.measure_registrations}
 
 
 def main() -> None:

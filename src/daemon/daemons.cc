@@ -69,8 +69,9 @@ class Daemon {
   static absl::StatusOr<std::unique_ptr<Daemon>> create(const std::string& name,
                                                         const DaemonConfig& config,
                                                         const std::string& thread_name,
-                                                        bool is_reloadable) {
-    REMORA_ASSIGN_OR_RETURN(FileDescriptor signals, SignalReceiver::block_signals(is_reloadable));
+                                                        bool is_host) {
+    REMORA_ASSIGN_OR_RETURN(FileDescriptor signals,
+                            SignalReceiver::block_signals(/*is_reloadable=*/is_host));
     reserve_descriptor_table();
     reserve_heaps();
     avoid_disk_completion_core();
@@ -87,8 +88,9 @@ class Daemon {
     const auto revocations = std::make_shared<RevocationList>();
     REMORA_ASSIGN_OR_RETURN(daemon->network_, create_network(*daemon->reactor_, config.tls,
                                                              revocations, kHandshakeThreadCount));
-    daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls,
-                                 /*detects_restores=*/true);
+    daemon->etcd_ = connect_etcd(
+        *daemon->reactor_, config.etcd_endpoints, config.etcd_tls,
+        {.detects_restores = true, .coalesced_prefix = is_host ? metadata::kHostPrefix : ""});
     daemon->revocation_watch_ = watch_revocations(*daemon->etcd_, revocations);
     for (const std::string& path : config.relayed_client_paths) {
       // Without a relay, commands connect to the placement service themselves.
@@ -318,7 +320,7 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   REMORA_RETURN_IF_ERROR(exclude_thread_cores(config.reserved_cores));
   REMORA_RETURN_IF_ERROR(start_address_space_holder().status());
   REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(config.node.host_name, config.daemon,
-                                                            "control", /*is_reloadable=*/true));
+                                                            "control", /*is_host=*/true));
   Reactor& reactor = daemon->get_reactor();
   std::filesystem::create_directories(config.socket_directory);
   REMORA_ASSIGN_OR_RETURN(
@@ -411,7 +413,7 @@ absl::Status run_placement(const std::filesystem::path& config_path) {
   const ThreadCreationRetryScope retry_scope;
   REMORA_ASSIGN_OR_RETURN(const PlacementConfig config, load_placement_config(config_path));
   REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(kPlacementName, config.daemon, "main",
-                                                            /*is_reloadable=*/false));
+                                                            /*is_host=*/false));
   PlacementOptions options = config.placement;
   std::vector<std::unique_ptr<KeyValueStore>> member_clients;
   for (const std::string& endpoint : config.daemon.etcd_endpoints) {

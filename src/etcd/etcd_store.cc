@@ -82,10 +82,11 @@ auto adapt_callback(const Lifetime& lifetime, ResultCallback<Result> done, Conve
 class EtcdStore final : public KeyValueStore {
  public:
   EtcdStore(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files,
-            bool detects_restores)
+            const EtcdOptions& options)
       : reactor_(reactor),
+        coalesced_prefix_(options.coalesced_prefix),
         client_(std::make_shared<EtcdClient>(reactor, std::move(endpoints), files)) {
-    if (detects_restores) restore_detector_.emplace(reactor, *client_);
+    if (options.detects_restores) restore_detector_.emplace(reactor, *client_);
   }
 
   void read(const std::string& key, ResultCallback<KeyValue> done) override {
@@ -119,7 +120,8 @@ class EtcdStore final : public KeyValueStore {
   std::unique_ptr<Watch> watch(const std::string& prefix,
                                Callback<void(const WatchUpdate&)> on_update) override {
     return std::make_unique<EtcdWatch>(reactor_, client_, prefix,
-                                       lifetime_.guard(std::move(on_update)));
+                                       lifetime_.guard(std::move(on_update)),
+                                       !prefix.empty() && prefix == coalesced_prefix_);
   }
 
   void grant_lease(Duration time_to_live, ResultCallback<LeaseId> done) override {
@@ -170,6 +172,7 @@ class EtcdStore final : public KeyValueStore {
   }
 
   Reactor& reactor_;
+  std::string coalesced_prefix_;
   std::shared_ptr<EtcdClient> client_;  // Shared with the watches, which may outlive the store.
   std::optional<RestoreDetector> restore_detector_;
   Lifetime lifetime_;
@@ -178,8 +181,8 @@ class EtcdStore final : public KeyValueStore {
 }  // namespace
 
 std::unique_ptr<KeyValueStore> connect_etcd(Reactor& reactor, std::vector<std::string> endpoints,
-                                            const TlsFiles& files, bool detects_restores) {
-  return std::make_unique<EtcdStore>(reactor, std::move(endpoints), files, detects_restores);
+                                            const TlsFiles& files, const EtcdOptions& options) {
+  return std::make_unique<EtcdStore>(reactor, std::move(endpoints), files, options);
 }
 
 }  // namespace remora

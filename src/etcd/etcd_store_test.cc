@@ -68,7 +68,8 @@ class ManualClockLoop final : public EventLoop {
 
 class EtcdStoreTest : public testing::Test {
  protected:
-  explicit EtcdStoreTest(size_t member_count = 1) : cluster(member_count) {}
+  explicit EtcdStoreTest(size_t member_count = 1, std::vector<std::string> etcd_options = {})
+      : cluster(member_count, std::move(etcd_options)) {}
   void SetUp() override { ASSERT_TRUE(client.wait_until_available()); }
 
   bool wait_for_key(const WatchedPrefix& prefix, const std::string& key) {
@@ -214,6 +215,56 @@ TEST_F(EtcdStoreTest, WatchTakesNewSnapshotIfNextDeletionWasCompacted) {
 
   ASSERT_TRUE(run_until(*watch_reactor, [&] { return prefix.values.size() == 1; }));
   EXPECT_THAT(prefix.values, ElementsAre(Pair("p/kept", "1")));
+}
+
+TEST_F(EtcdStoreTest, CoalescingWatchDeliversEveryChangeOfABurstInFewUpdates) {
+  constexpr int kChangeCount = 3 * EtcdWatch::kBurstMessageCount;
+  ManualClockLoop loop;
+  int update_count = 0;
+  std::vector<std::string> values;
+  const EtcdWatch watch(
+      loop, std::make_shared<EtcdClient>(*reactor, cluster.get_endpoints(), files), "p/",
+      [&](const WatchUpdate& update) {
+        ++update_count;
+        for (const KeyValue& change : update.changes) values.push_back(change.value);
+      },
+      /*coalesces_updates=*/true);
+  ASSERT_TRUE(run_until(*reactor, [&] { return update_count == 1; }));
+  std::vector<std::string> expected_values;
+  for (int index = 0; index < kChangeCount; ++index) {
+    ASSERT_TRUE(client.put("p/key", expected_values.emplace_back(std::to_string(index))).ok());
+    if (index >= EtcdWatch::kBurstMessageCount) continue;
+    ASSERT_TRUE(run_until(*reactor, [&] { return values == expected_values; }));
+  }
+  EXPECT_EQ(values.size(), EtcdWatch::kBurstMessageCount);
+
+  loop.advance_time(EtcdWatch::kBurstPause);
+  ASSERT_TRUE(run_until(*reactor, [&] { return values == expected_values; }));
+  EXPECT_EQ(update_count, EtcdWatch::kBurstMessageCount + 2);
+}
+
+class EtcdProgressTest : public EtcdStoreTest {
+ protected:
+  EtcdProgressTest() : EtcdStoreTest(1, {"--experimental-watch-progress-notify-interval=100ms"}) {}
+};
+
+TEST_F(EtcdProgressTest, QuietWatchResumesAfterACompactionWithoutASnapshot) {
+  std::vector<WatchUpdate> updates;
+  const EtcdWatch watch(*reactor,
+                        std::make_shared<EtcdClient>(*reactor, cluster.get_endpoints(), files),
+                        "p/", [&](const WatchUpdate& update) { updates.push_back(update); });
+  ASSERT_TRUE(run_until(*reactor, [&] { return updates.size() == 1; }));
+  ASSERT_TRUE(client.put("other").ok());
+  const Revision revision = client.execute({.puts = {{"other", "1"}}}).value().revision;
+  ASSERT_TRUE(run_until(*reactor, [&] { return watch.get_delivered_revision() == revision; }));
+  ASSERT_TRUE(compact_history(revision));
+  cluster.kill_member(0);
+  cluster.start_member(0);
+  ASSERT_TRUE(client.wait_until_available());
+
+  ASSERT_TRUE(client.put("p/new").ok());
+  ASSERT_TRUE(run_until(*reactor, [&] { return updates.size() == 2; }));
+  EXPECT_FALSE(updates.back().is_snapshot);
 }
 
 TEST_F(EtcdStoreTest, WatchChecksForCompactionAfterItsProcessWasSuspended) {

@@ -17,11 +17,12 @@ constexpr int kMaxPageKeyCount = 16000;
 }  // namespace
 
 EtcdWatch::EtcdWatch(EventLoop& loop, std::shared_ptr<EtcdClient> client, std::string prefix,
-                     Callback<void(const WatchUpdate&)> on_update)
+                     Callback<void(const WatchUpdate&)> on_update, bool coalesces_updates)
     : loop_(loop),
       client_(std::move(client)),
       prefix_(std::move(prefix)),
       on_update_(std::move(on_update)),
+      coalesces_updates_(coalesces_updates),
       retry_timer_(loop),
       suspension_timer_(loop) {
   resume_watch();
@@ -82,6 +83,9 @@ void EtcdWatch::open_stream() {
   // The stream overlaps by one revision. A watch that starts exactly at the compaction revision is
   // accepted, although compaction has removed that revision's deletions.
   parameters.set_start_revision(delivered_revision_);
+  // Otherwise the revision of a quiet prefix would be compacted, and every reconnection a snapshot.
+  parameters.set_progress_notify(true);
+  notified_revision_ = 0;
   stream_id_ = client_->call_streaming(
       &etcdserverpb::Watch::Stub::PrepareAsyncWatch, std::move(request), /*timeout=*/0s,
       attempt_lifetime_.guard(std::bind_front(&EtcdWatch::handle_response, this)),
@@ -110,6 +114,13 @@ void EtcdWatch::handle_response(const etcdserverpb::WatchResponse& response) {
   backoff_.reset();
   if (std::exchange(is_interrupted_, false)) spdlog::info("watch of {} has resumed", prefix_);
 
+  // Before 3.4.25 a notification may overtake an event (issue 15220), so only its successor
+  // confirms it.
+  if (!response.created() && response.events().empty()) {
+    delivered_revision_ = std::max(delivered_revision_,
+                                   std::exchange(notified_revision_, response.header().revision()));
+  }
+
   WatchUpdate update;
   const Revision previous_revision = delivered_revision_;
   for (const mvccpb::Event& event : response.events()) {
@@ -119,16 +130,30 @@ void EtcdWatch::handle_response(const etcdserverpb::WatchResponse& response) {
                                  ? KeyValue{.key = event.kv().key()}
                                  : convert_key_value(event.kv()));
   }
-  if (!update.changes.empty()) on_update_(update);
+  if (update.changes.empty()) return;
+  if (coalesces_updates_) pause_after_burst();
+  on_update_(update);
+}
+
+void EtcdWatch::pause_after_burst() {
+  if (loop_.get_time() >= burst_end_time_) {
+    burst_end_time_ = loop_.get_time() + kBurstPause;
+    burst_message_count_ = 0;
+  }
+  if (++burst_message_count_ == kBurstMessageCount) close_stream(kBurstPause);
+}
+
+void EtcdWatch::close_stream(Duration resume_delay) {
+  attempt_lifetime_.reset();
+  client_->cancel_call(stream_id_);
+  retry_timer_.start(resume_delay, [this] { resume_watch(); });
 }
 
 void EtcdWatch::schedule_retry(const absl::Status& cause) {
   if (!std::exchange(is_interrupted_, true)) {
     spdlog::warn("watch of {} is interrupted: {}", prefix_, cause.ToString());
   }
-  attempt_lifetime_.reset();
-  client_->cancel_call(stream_id_);
-  retry_timer_.start(backoff_.draw_delay(loop_), [this] { resume_watch(); });
+  close_stream(backoff_.draw_delay(loop_));
 }
 
 // etcd before 3.4.31 and 3.5.13 can skip the compacted events of a stream that is not being read,

@@ -8,13 +8,22 @@
 namespace remora {
 
 // Reads a prefix in pages at one revision, and then follows its changes from that revision.
+//
+// etcd sends each change to each open stream in a message of its own, so n hosts that rewrite and
+// watch their records cost it n * n messages. A watch that coalesces updates closes its stream for
+// kBurstPause after a burst, and then receives the changes of that pause in one message.
 class EtcdWatch final : public KeyValueStore::Watch {
  public:
   static constexpr int kPageKeyCount = 1000;
+  // A burst is this many messages within kBurstPause.
+  static constexpr int kBurstMessageCount = 64;
+  static constexpr Duration kBurstPause = 2s;
 
   EtcdWatch(EventLoop& loop, std::shared_ptr<EtcdClient> client, std::string prefix,
-            Callback<void(const WatchUpdate&)> on_update);
+            Callback<void(const WatchUpdate&)> on_update, bool coalesces_updates = false);
   ~EtcdWatch() override;
+
+  Revision get_delivered_revision() const { return delivered_revision_; }
 
  private:
   // Opens the stream, after a snapshot if there is no revision to resume from.
@@ -25,6 +34,8 @@ class EtcdWatch final : public KeyValueStore::Watch {
                    WatchUpdate snapshot);
   void open_stream();
   void handle_response(const etcdserverpb::WatchResponse& response);
+  void pause_after_burst();
+  void close_stream(Duration resume_delay);
   void schedule_retry(const absl::Status& cause);
   void schedule_suspension_check();
 
@@ -33,6 +44,10 @@ class EtcdWatch final : public KeyValueStore::Watch {
   std::string prefix_;
   Callback<void(const WatchUpdate&)> on_update_;
   Revision delivered_revision_ = 0;  // Every change up to it was delivered. Zero needs a snapshot.
+  Revision notified_revision_ = 0;   // Of the stream's last progress notification.
+  const bool coalesces_updates_;
+  Instant burst_end_time_ = Instant::min();
+  int burst_message_count_ = 0;
   EtcdClient::CallId stream_id_ = 0;
   bool is_interrupted_ = false;  // An interruption is logged once.
   metadata::Backoff backoff_;

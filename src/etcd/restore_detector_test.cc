@@ -29,7 +29,7 @@ class RestoredEtcdTest : public testing::Test {
 
 TEST_F(RestoredEtcdTest, FreezePrecedesTheFirstWrite) {
   const auto store =
-      connect_etcd(*reactor, cluster.get_endpoints(), files, /*detects_restores=*/true);
+      connect_etcd(*reactor, cluster.get_endpoints(), files, {.detects_restores = true});
   std::optional<absl::StatusOr<TransactionResult>> result;
   store->execute({.conditions = {{metadata::kGenerationKey, 0}}, .puts = {{"a", "1"}}},
                  [&](const absl::StatusOr<TransactionResult>& reply) { result = reply; });
