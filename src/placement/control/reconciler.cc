@@ -1,10 +1,14 @@
 #include "placement/control/reconciler.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace remora::placement {
 namespace {
 
 // Bounds the time for which a command, such as a migration, waits for the event loop.
 constexpr int kMaxVolumesPerBatch = 16;
+constexpr size_t kMaxAddedVolumesPerBatch = 512;
 constexpr int kMaxAdmissionChecksPerBatch = 512;
 constexpr Duration kPostponedBatchDelay = 100ms;
 // After each batch of checks, which also scans every host. Bounds their share of the thread.
@@ -43,8 +47,11 @@ void Reconciler::call_when_planned(Callback<void()> done) {
 }
 
 void Reconciler::call_when_current(Callback<void()> done) {
-  if (runnable_volumes_.empty()) return call_when_planned(std::move(done));
-  planning_waiters_.push_back(std::move(done));
+  if (!runnable_volumes_.empty() || !changed_hosts_.empty()) {
+    return planning_waiters_.push_back(std::move(done));
+  }
+  if (!round_volumes_.empty()) return round_waiters_.push_back(std::move(done));
+  call_when_planned(std::move(done));
 }
 
 void Reconciler::handle_record_change(VolumeId volume) {
@@ -60,16 +67,13 @@ void Reconciler::handle_volume_report(VolumeId volume, bool is_newly_suspect) {
 }
 
 void Reconciler::handle_host_change(const HostView& host) {
-  for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
-    get_entry(volume).controller.allow_internal_attachment();
-    runnable_volumes_.insert(volume);
-  }
+  changed_hosts_.insert(host.name);
   const size_t domain_count = context_.hosts.count_domains();
   if (std::exchange(domain_count_, domain_count) < domain_count) {
-    runnable_volumes_.merge(volumes_needing_domain_);
+    runnable_volumes_.merge(std::exchange(volumes_needing_domain_, {}));
   }
   if (host.is_healthy()) {
-    runnable_volumes_.merge(volumes_needing_host_);
+    runnable_volumes_.merge(std::exchange(volumes_needing_host_, {}));
     needs_admission_ = true;
   }
   schedule_batch();
@@ -100,7 +104,7 @@ Reconciler::Entry& Reconciler::get_entry(VolumeId volume) {
 }
 
 void Reconciler::request_run(VolumeId volume) {
-  runnable_volumes_.insert(volume);
+  if (!round_volumes_.contains(volume)) runnable_volumes_.insert(volume);
   schedule_batch();
 }
 
@@ -109,27 +113,50 @@ void Reconciler::schedule_batch() {
   batch_timer_.start(Duration::zero(), [this] { run_batch(); });
 }
 
-// Copies start only after every runnable volume has joined the queue, so that the most urgent of
-// the volumes that one event affects starts first.
 void Reconciler::run_batch() {
+  if (round_volumes_.empty() && !start_round()) return schedule_batch();
   if (context_.monitor.is_reachability_changing()) return postpone_batch();
-  runnable_volumes_.merge(postponed_volumes_);
-  postponed_volumes_.clear();
-  int run_count = 0;
-  while (const std::optional<VolumeId> volume = take_runnable_volume()) {
+  if (!postponed_volumes_.empty()) round_volumes_.merge(std::exchange(postponed_volumes_, {}));
+  for (int run_count = 0; run_count < kMaxVolumesPerBatch; ++run_count) {
+    const std::optional<VolumeId> volume = take_runnable_volume();
+    if (!volume) break;
     run_volume(*volume, false);
-    if (++run_count == kMaxVolumesPerBatch) return schedule_batch();
+    if (run_count == kMaxVolumesPerBatch - 1) schedule_batch();
   }
+  if (!round_volumes_.empty()) return;
   is_planned_ = true;
-  notify_planning_waiters();
+  finish_round();
+  // Only now has each volume that one event affects joined the queue, so the most urgent is first.
   admit_copies();
+}
+
+bool Reconciler::start_round() {
+  for (size_t added_count = 0; !changed_hosts_.empty();) {
+    if (added_count >= kMaxAddedVolumesPerBatch) return false;
+    const auto host = changed_hosts_.extract(changed_hosts_.begin());
+    for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.value())) {
+      get_entry(volume).controller.allow_internal_attachment();
+      runnable_volumes_.insert(volume);
+      ++added_count;
+    }
+  }
+  round_volumes_.swap(runnable_volumes_);
+  std::ranges::move(std::exchange(planning_waiters_, {}), std::back_inserter(round_waiters_));
+  return true;
+}
+
+void Reconciler::finish_round() {
+  if (!runnable_volumes_.empty() || !changed_hosts_.empty() || !planning_waiters_.empty())
+    schedule_batch();
+  if (!is_planned_) return;
+  for (Callback<void()>& waiter : std::exchange(round_waiters_, {})) waiter();
 }
 
 // Takes no step, but keeps the volumes' conditions current.
 void Reconciler::postpone_batch() {
-  for (int count = 0; !runnable_volumes_.empty(); ++count) {
+  for (int count = 0; !round_volumes_.empty(); ++count) {
     if (count == kMaxVolumesPerBatch) return schedule_batch();
-    const VolumeId volume = runnable_volumes_.extract(runnable_volumes_.begin()).value();
+    const VolumeId volume = round_volumes_.extract(round_volumes_.begin()).value();
     const VersionedVolume* current = context_.catalog.find_volume(volume);
     if (current == nullptr) {
       run_volume(volume, false);
@@ -141,12 +168,8 @@ void Reconciler::postpone_batch() {
     add_condition(volume, entry);
     postponed_volumes_.insert(volume);
   }
-  batch_timer_.start(kPostponedBatchDelay, [this] { run_batch(); });
-  if (is_planned_) notify_planning_waiters();
-}
-
-void Reconciler::notify_planning_waiters() {
-  for (Callback<void()>& waiter : std::exchange(planning_waiters_, {})) waiter();
+  finish_round();
+  if (!batch_timer_.is_running()) batch_timer_.start(kPostponedBatchDelay, [this] { run_batch(); });
 }
 
 void Reconciler::add_condition(VolumeId volume, Entry& entry) {
@@ -165,8 +188,8 @@ void Reconciler::remove_condition(VolumeId volume, const Entry& entry) {
 // The volumes that wait for the pacer come first, so that no other takes their slot.
 std::optional<VolumeId> Reconciler::take_runnable_volume() {
   if (const std::optional<VolumeId> volume = pacer_.take_next_volume()) return volume;
-  if (runnable_volumes_.empty()) return std::nullopt;
-  return runnable_volumes_.extract(runnable_volumes_.begin()).value();
+  if (round_volumes_.empty()) return std::nullopt;
+  return round_volumes_.extract(round_volumes_.begin()).value();
 }
 
 void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {

@@ -17,6 +17,9 @@ namespace remora::placement {
 
 // Decides which volumes' controllers run, and in which order copies start. An event runs only the
 // volumes that it concerns; a cluster in which nothing changes runs none.
+//
+// Volumes run in rounds. A round has those that were runnable at its start, so it ends however fast
+// events arrive.
 class Reconciler {
  public:
   struct QueueKey {
@@ -81,8 +84,10 @@ class Reconciler {
   void request_run(VolumeId volume);
   void schedule_batch();
   void run_batch();
+  // Returns false if the volumes of further hosts must be added first.
+  bool start_round();
+  void finish_round();
   void postpone_batch();
-  void notify_planning_waiters();
   // These two update the indexes and counts of the conditions.
   void add_condition(VolumeId volume, Entry& entry);
   void remove_condition(VolumeId volume, const Entry& entry);
@@ -98,7 +103,9 @@ class Reconciler {
   std::unordered_map<uint64_t, Entry> entries_;  // By volume id.
   // Once for each command. It outlasts an entry, which a lagging watch can erase for a while.
   std::multiset<VolumeId> suspended_volumes_;
+  std::set<std::string> changed_hosts_;  // Their volumes are runnable too.
   std::set<VolumeId> runnable_volumes_;
+  std::set<VolumeId> round_volumes_;      // Those that have not run yet.
   std::set<VolumeId> postponed_volumes_;  // They run when planning resumes.
   std::set<VolumeId> volumes_needing_host_;
   std::set<VolumeId> volumes_needing_domain_;
@@ -111,7 +118,8 @@ class Reconciler {
   std::optional<CopyQueue::key_type> admission_cursor_;  // Set while a pass over the queue runs.
   bool is_started_ = false;
   bool is_planned_ = false;
-  std::vector<Callback<void()>> planning_waiters_;
+  std::vector<Callback<void()>> planning_waiters_;  // For the end of the next round.
+  std::vector<Callback<void()>> round_waiters_;     // For the end of this one.
   Timer batch_timer_;
   Timer admission_timer_;  // The pass over the queue pauses while it runs.
 };
