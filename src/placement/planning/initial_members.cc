@@ -12,16 +12,8 @@ namespace {
 // would receive more copies than the others, and fill first.
 const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded_domains,
                                HostPredicate predicate) {
-  const HostView* best_host = nullptr;
-  std::pair<double, double> best_rank;
-  for (const auto& [name, host] : hosts.get_hosts()) {
-    if (!host.is_eligible() || excluded_domains.contains(host.domain) || !predicate(host)) continue;
-    const std::pair rank(host.compute_load_without_spares(), host.load);
-    if (best_host != nullptr && rank >= best_rank) continue;
-    best_host = &host;
-    best_rank = rank;
-  }
-  return best_host;
+  return hosts.find_least_loaded_by_copies(
+      excluded_domains, [&](const HostView& host) { return predicate(host) && host.has_space(); });
 }
 
 }  // namespace

@@ -7,20 +7,20 @@ namespace remora::placement {
 const HostView& HostTable::get_host(const std::string& name) const {
   static const HostView kUnknownHost;
   const auto found = hosts_by_name_.find(name);
-  return found == hosts_by_name_.end() ? kUnknownHost : *found->second;
+  return found == hosts_by_name_.end() ? kUnknownHost : *found->second.view;
 }
 
 void HostTable::update_host(const std::string& name, absl::FunctionRef<void(HostView&)> update) {
-  HostView*& entry = hosts_by_name_[name];
-  if (entry == nullptr) entry = &hosts_[name];
-  HostView& host = *entry;
-  remove_from_indexes(host);
-  host.name = name;
-  zoned_host_count_ -= host.zone.empty() ? 0 : 1;
-  update(host);
-  zoned_host_count_ += host.zone.empty() ? 0 : 1;
-  host.load = host.compute_load();
-  add_to_indexes(host);
+  Entry& entry = hosts_by_name_[name];
+  if (entry.view == nullptr) {
+    entry.view = &hosts_[name];
+    entry.view->name = name;
+  }
+  zoned_host_count_ -= entry.view->zone.empty() ? 0 : 1;
+  update(*entry.view);
+  zoned_host_count_ += entry.view->zone.empty() ? 0 : 1;
+  entry.view->load = entry.view->compute_load();
+  update_indexes(entry);
 }
 
 void HostTable::count_members(const proto::VolumeRecord& record, int sign) {
@@ -43,8 +43,19 @@ void HostTable::count_members(const proto::VolumeRecord& record, int sign) {
 
 const HostView* HostTable::find_least_loaded(const DomainSet& excluded_domains,
                                              HostPredicate predicate) const {
+  return find_first_host(hosts_by_load_, excluded_domains, predicate);
+}
+
+const HostView* HostTable::find_least_loaded_by_copies(const DomainSet& excluded_domains,
+                                                       HostPredicate predicate) const {
+  return find_first_host(hosts_by_copy_load_, excluded_domains, predicate);
+}
+
+const HostView* HostTable::find_first_host(const LoadIndex& index,
+                                           const DomainSet& excluded_domains,
+                                           HostPredicate predicate) const {
   if (!has_other_domain(excluded_domains)) return nullptr;
-  for (const auto& [key, host] : hosts_by_load_) {
+  for (const auto& [key, host] : index) {
     if (!excluded_domains.contains(host->domain) && predicate(*host)) return host;
   }
   return nullptr;
@@ -63,16 +74,24 @@ bool HostTable::has_other_domain(const DomainSet& excluded_domains) const {
   });
 }
 
-void HostTable::add_to_indexes(const HostView& host) {
-  if (!host.is_in_service()) return;
-  hosts_by_load_[{host.load, host.name}] = &host;
-  ++host_count_by_domain_[host.domain];
-}
+// Most updates, such as the polls of an idle host, change no key.
+void HostTable::update_indexes(Entry& entry) {
+  const HostView& host = *entry.view;
+  const bool is_in_service = host.is_in_service();
+  const auto update_index = [&](LoadIndex& index, std::optional<LoadIndex::iterator>& position,
+                                double load) {
+    const LoadIndex::key_type key(load, host.load, host.name);
+    if (position && is_in_service && (*position)->first == key) return;
+    if (position) index.erase(*std::exchange(position, std::nullopt));
+    if (is_in_service) position = index.emplace(key, &host).first;
+  };
+  update_index(hosts_by_load_, entry.load_position, host.load);
+  update_index(hosts_by_copy_load_, entry.copy_load_position, host.compute_load_without_spares());
 
-void HostTable::remove_from_indexes(const HostView& host) {
-  if (!host.is_in_service()) return;
-  hosts_by_load_.erase({host.load, host.name});
-  if (--host_count_by_domain_[host.domain] == 0) host_count_by_domain_.erase(host.domain);
+  if (is_in_service ? entry.counted_domain == host.domain : !entry.counted_domain) return;
+  const auto domain = std::exchange(entry.counted_domain, std::nullopt);
+  if (domain && --host_count_by_domain_[*domain] == 0) host_count_by_domain_.erase(*domain);
+  if (is_in_service) ++host_count_by_domain_[entry.counted_domain.emplace(host.domain)];
 }
 
 }  // namespace remora::placement

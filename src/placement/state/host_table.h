@@ -5,10 +5,11 @@
 #include <absl/status/status.h>
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
-#include <utility>
+#include <tuple>
 
 #include "placement/state/host_view.h"
 #include "proto/copy_limits.pb.h"
@@ -35,6 +36,9 @@ class HostTable {
   // `predicate`, or null.
   const HostView* find_least_loaded(const DomainSet& excluded_domains,
                                     HostPredicate predicate) const;
+  // The same by HostView::compute_load_without_spares().
+  const HostView* find_least_loaded_by_copies(const DomainSet& excluded_domains,
+                                              HostPredicate predicate) const;
   // True if `host` has far more spares than the mean. A spare adds almost nothing to the load, so
   // the least loaded host would otherwise receive them all, and later their copies.
   bool has_excess_spares(const HostView& host) const;
@@ -48,15 +52,28 @@ class HostTable {
   void set_copy_limits(const proto::CopyLimits& limits) { copy_limits_ = limits; }
 
  private:
-  void add_to_indexes(const HostView& host);
-  void remove_from_indexes(const HostView& host);
+  // The loads by which an index is ordered, and the host's name.
+  using LoadIndex = std::map<std::tuple<double, double, std::string_view>, const HostView*>;
+
+  struct Entry {
+    HostView* view = nullptr;
+    // Set while the host is in service.
+    std::optional<std::string> counted_domain;
+    std::optional<LoadIndex::iterator> load_position;
+    std::optional<LoadIndex::iterator> copy_load_position;
+  };
+
+  void update_indexes(Entry& entry);
+  const HostView* find_first_host(const LoadIndex& index, const DomainSet& excluded_domains,
+                                  HostPredicate predicate) const;
 
   std::map<std::string, HostView> hosts_;
-  absl::flat_hash_map<std::string, HostView*> hosts_by_name_;  // Faster; never iterated.
+  absl::flat_hash_map<std::string, Entry> hosts_by_name_;  // Faster; never iterated.
   int spare_count_ = 0;
   int zoned_host_count_ = 0;
-  // These two cover the hosts in service.
-  std::map<std::pair<double, std::string_view>, const HostView*> hosts_by_load_;
+  // These three cover the hosts in service.
+  LoadIndex hosts_by_load_;
+  LoadIndex hosts_by_copy_load_;
   std::map<std::string, int> host_count_by_domain_;
   proto::CopyLimits copy_limits_;
 };
