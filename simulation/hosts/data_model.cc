@@ -75,8 +75,7 @@ void DataModel::invalidate_reports(ModelledHost& host) {
   ++host.storage_version;
   for (const ReplicaId id : host.replicas) {
     const proto::VolumeRecord* record = find_record(replicas_.at(id).volume);
-    if (record != nullptr && record->has_attachment())
-      ++hosts_.at(record->attachment().host()).owner_version;
+    if (record != nullptr && record->has_attachment()) events_.on_member_change(*record);
   }
 }
 
@@ -143,7 +142,7 @@ void DataModel::create_replica(const proto::VolumeRecord& record, const proto::M
 
 void DataModel::notify_owner(const proto::VolumeRecord& record) {
   if (!record.has_attachment()) return;
-  ++hosts_.at(record.attachment().host()).owner_version;
+  events_.on_member_change(record);
   events_.on_member_progress(record);
 }
 

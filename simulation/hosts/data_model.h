@@ -29,7 +29,6 @@ struct ModelledHost {
   std::vector<StoreId> stores;
   absl::btree_set<ReplicaId> replicas;
   uint64_t storage_version = 0;  // Rises with each change of its stores or replicas.
-  uint64_t owner_version = 0;    // Rises with each change of a member of a volume that it owns.
 };
 
 struct ModelledStore {
@@ -65,6 +64,8 @@ class DataModel {
         on_record_change;
     // A member of this attached volume has become complete or online.
     Callback<void(const proto::VolumeRecord&)> on_member_progress;
+    // The same for any change of a member's state. Precedes `on_member_progress`.
+    Callback<void(const proto::VolumeRecord&)> on_member_change = [](const auto&) {};
   };
 
   DataModel(EventLoop& loop, KeyValueStore& key_values, DataRates rates, Events events);

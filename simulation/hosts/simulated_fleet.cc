@@ -11,7 +11,11 @@ SimulatedFleet::SimulatedFleet(EventLoop& loop, KeyValueStore& key_values, DataR
                    if (previous == nullptr) return;
                    violation_.Update(check_record_change(data_, *previous, current));
                  },
-             .on_member_progress = std::bind_front(&SimulatedFleet::advance_owner, this)}),
+             .on_member_progress = std::bind_front(&SimulatedFleet::advance_owner, this),
+             .on_member_change =
+                 [this](const proto::VolumeRecord& record) {
+                   if (SimulatedOwner* owner = find_owner(record)) owner->invalidate_report();
+                 }}),
       directory_(key_values, [] {}) {}
 
 void SimulatedFleet::start_host(const std::string& name, const std::string& listen_address,
@@ -28,11 +32,13 @@ std::vector<std::string> SimulatedFleet::list_guests(const std::string& name) co
   return running_hosts_.at(name)->list_guests();
 }
 
-void SimulatedFleet::advance_owner(const proto::VolumeRecord& record) {
+SimulatedOwner* SimulatedFleet::find_owner(const proto::VolumeRecord& record) const {
   const auto host = running_hosts_.find(record.attachment().host());
-  if (host == running_hosts_.end()) return;
-  if (SimulatedOwner* owner = host->second->find_owner(VolumeId(record.id())))
-    owner->advance_record();
+  return host != running_hosts_.end() ? host->second->find_owner(VolumeId(record.id())) : nullptr;
+}
+
+void SimulatedFleet::advance_owner(const proto::VolumeRecord& record) {
+  if (SimulatedOwner* owner = find_owner(record)) owner->advance_record();
 }
 
 }  // namespace remora::fleet

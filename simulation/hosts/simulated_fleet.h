@@ -39,6 +39,7 @@ class SimulatedFleet {
     std::optional<SimulatedHost> process;
   };
 
+  SimulatedOwner* find_owner(const proto::VolumeRecord& record) const;
   void advance_owner(const proto::VolumeRecord& record);
 
   absl::Status violation_;

@@ -249,34 +249,34 @@ void SimulatedHost::start_takeover(const proto::Attachment& identity, const Vers
 
 SimulatedOwner& SimulatedHost::open_owner(const proto::Attachment& identity,
                                           const VersionedVolume& volume) {
-  owner_version_.reset();
+  have_owners_changed_ = true;
   return *(owners_[VolumeId(volume.record.id())] = std::make_unique<SimulatedOwner>(
-               context_, data_, identity, volume, [this] { owner_version_.reset(); }));
+               context_, data_, identity, volume, [this] { have_owners_changed_ = true; }));
 }
 
 void SimulatedHost::close_owner(VolumeId volume) {
   owners_.erase(volume);
-  owner_version_.reset();
+  have_owners_changed_ = true;
 }
 
 // Rebuilding the unchanged parts would occupy most of a fleet's thread.
 void SimulatedHost::update_report() {
   const ModelledHost& host = data_.get_hosts().at(record_.name());
-  if (report_filter_) storage_version_ = owner_version_ = std::nullopt;
+  if (report_filter_) storage_version_.reset();
   const bool has_storage_changed = storage_version_ != host.storage_version;
-  const bool have_owners_changed = owner_version_ != host.owner_version;
+  const bool have_owners_changed =
+      std::exchange(have_owners_changed_, report_filter_ != nullptr) || report_filter_;
   proto::HostReport report;
   if (has_storage_changed) report = make_host_report(data_, record_.name());
   if (have_owners_changed) {
     for (const auto& [volume, owner] : owners_) {
-      if (owner->get_epoch() != Epoch()) *report.add_owned_volumes() = owner->make_report();
+      if (owner->get_epoch() != Epoch()) *report.add_owned_volumes() = owner->get_report();
     }
   }
   if (report_filter_) {
     report_filter_(report);
   } else {
     storage_version_ = host.storage_version;
-    owner_version_ = host.owner_version;
   }
   if (have_owners_changed) history_.record_owned_volumes(report);
   if (has_storage_changed) history_.record_storage(std::move(report));

@@ -89,9 +89,8 @@ class SimulatedHost {
   std::map<VolumeId, std::unique_ptr<SimulatedOwner>> owners_;
   std::map<VolumeId, std::string> prepared_sources_;
   metadata::ReportHistory history_{io_.loop.draw_random()};
-  // The ModelledHost's versions, while those parts of `history_` are current.
-  std::optional<uint64_t> storage_version_;
-  std::optional<uint64_t> owner_version_;
+  std::optional<uint64_t> storage_version_;  // The ModelledHost's, as recorded in `history_`.
+  bool have_owners_changed_ = true;
   ReportFilter report_filter_;
   bool remembers_leader_ = true;
   bool has_loaded_attachments_ = false;

@@ -11,8 +11,9 @@ SimulatedOwner::SimulatedOwner(HostContext& host, const DataModel& data, proto::
                                metadata::VersionedVolume volume, Callback<void()> on_change)
     : data_(data),
       identity_(std::move(identity)),
-      writer_(host, std::move(volume), [this, on_change = std::move(on_change)]() mutable {
-        on_change();
+      on_change_(std::move(on_change)),
+      writer_(host, std::move(volume), [this] {
+        invalidate_report();
         advance_record();
       }) {}
 
@@ -23,7 +24,7 @@ void SimulatedOwner::start_takeover(ClaimKind kind, StatusCallback done) {
         if (!status.ok()) return done(status);
         epoch_ = Epoch(get_record().epoch());
         writer_.require_epoch(epoch_);
-        is_serving_ = true;
+        set_serving(true);
         submit_change([](auto& record) { record_takeover(record, kModelledCommitPoint, {}); },
                       std::move(done));
       });
@@ -31,7 +32,7 @@ void SimulatedOwner::start_takeover(ClaimKind kind, StatusCallback done) {
 
 void SimulatedOwner::start_handover() {
   epoch_ = Epoch(get_record().successor().reserved_epoch());
-  is_serving_ = true;
+  set_serving(true);
   writer_.require_epoch(Epoch(get_record().epoch()));
   submit_change([](auto& record) { record_handover(record, kModelledCommitPoint); },
                 [this](const absl::Status& /*status*/) {
@@ -51,14 +52,14 @@ void SimulatedOwner::prepare_handover(const proto::Successor& successor,
 }
 
 void SimulatedOwner::release(ResultCallback<metadata::VersionedVolume> done) {
-  is_serving_ = false;
+  set_serving(false);
   await_swaps([this, done = std::move(done)](const absl::Status& status) mutable {
     status.ok() ? done(writer_.get_volume()) : done(status);
   });
 }
 
 void SimulatedOwner::detach(StatusCallback done) {
-  is_serving_ = false;
+  set_serving(false);
   submit_change(
       [this](proto::VolumeRecord& record) {
         const bool needs_repair = std::ranges::any_of(record.members(), [this](const auto& member) {
@@ -126,6 +127,21 @@ absl::Status SimulatedOwner::confirm_members() const {
   return data_.count_replicas(get_record(), &ModelledReplica::is_online) >= kCopyCount
              ? absl::OkStatus()
              : absl::FailedPreconditionError("fewer than three hosts answered a heartbeat");
+}
+
+const proto::OwnedVolumeReport& SimulatedOwner::get_report() {
+  if (!report_) report_ = make_report();
+  return *report_;
+}
+
+void SimulatedOwner::invalidate_report() {
+  report_.reset();
+  on_change_();
+}
+
+void SimulatedOwner::set_serving(bool is_serving) {
+  is_serving_ = is_serving;
+  invalidate_report();
 }
 
 proto::OwnedVolumeReport SimulatedOwner::make_report() const {

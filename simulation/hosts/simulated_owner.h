@@ -13,7 +13,7 @@ namespace remora::fleet {
 // Thread ownership: the event loop's thread. Its callbacks may destroy it.
 class SimulatedOwner {
  public:
-  // `on_change` runs when the report may have changed for another reason than the DataModel.
+  // `on_change` runs when the report may have changed.
   SimulatedOwner(HostContext& host, const DataModel& data, proto::Attachment identity,
                  metadata::VersionedVolume volume, Callback<void()> on_change);
 
@@ -40,9 +40,13 @@ class SimulatedOwner {
   const proto::VolumeRecord& get_record() const { return writer_.get_volume().record; }
   // Zero until a takeover has claimed one.
   Epoch get_epoch() const { return epoch_; }
-  proto::OwnedVolumeReport make_report() const;
+  const proto::OwnedVolumeReport& get_report();
+  // Call when the DataModel has changed the state of a member.
+  void invalidate_report();
 
  private:
+  proto::OwnedVolumeReport make_report() const;
+  void set_serving(bool is_serving);
   void submit_change(Callback<void(proto::VolumeRecord&)> change, StatusCallback done);
   bool is_online(const proto::Member& member) const;
   bool is_complete(const proto::Member& member) const;
@@ -53,6 +57,8 @@ class SimulatedOwner {
   proto::Attachment identity_;
   Epoch epoch_;
   bool is_serving_ = false;
+  Callback<void()> on_change_;
+  std::optional<proto::OwnedVolumeReport> report_;
   RecordWriter writer_;
 };
 
