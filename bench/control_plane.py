@@ -145,7 +145,8 @@ class ControlPlane:
         def evacuate_host(source: str) -> None:
             self.run(f"host drain {source}")
             for move in moves[source]:
-                samples["prepare_ms"] += [time_call_ms(self.run, "volume prepare-migration " + move)]
+                preparation = f"volume prepare-migration {move}"
+                samples["prepare_ms"] += [time_call_ms(self.run, preparation)]
                 time.sleep(MEMORY_COPY_TIME_S)
                 samples["migrate_ms"] += [time_call_ms(self.run, "volume migrate " + move)]
                 if time.monotonic() > end_time:
