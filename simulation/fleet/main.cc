@@ -34,6 +34,10 @@ absl::Status run_steps(const FleetOptions& options, const std::vector<std::strin
     return absl::InvalidArgumentError(fmt::format("--hosts {} is less than twice --domains {}",
                                                   options.host_count, options.domain_count));
   }
+  if (options.domain_count < 5 * options.domains_per_group) {
+    return absl::InvalidArgumentError(fmt::format("--domains {} makes fewer than five groups of {}",
+                                                  options.domain_count, options.domains_per_group));
+  }
   Testbed testbed(options);
   REMORA_RETURN_IF_ERROR(run_step(testbed, "start", run_start_step));
   for (const std::string& name : names) {
@@ -44,6 +48,8 @@ absl::Status run_steps(const FleetOptions& options, const std::vector<std::strin
 
 void add_options(CLI::App& app, FleetOptions& options) {
   add_fleet_options(app, options);
+  app.add_option("--domains-per-group", options.domains_per_group, "Sets `domain_groups`")
+      ->check(CLI::Range(1, 200));
   app.add_option("--batch-size", options.batch_size, "As for `remora host patch`")
       ->check(CLI::Range(1, 1000));
   app.add_option("--timer-scale", options.timer_scale, "Lengthens the product's polls and delays")

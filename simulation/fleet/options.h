@@ -29,6 +29,7 @@ struct FleetOptions {
   int host_count = 600;
   int domain_count = 15;
   int volumes_per_host = 48;
+  int domains_per_group = 1;
   uint32_t batch_size = 0;  // Zero selects the default of `host plan`.
   double copy_mib_per_second = 160;
   // Modelled time per unit of the scheduler's time. The product's own timers, such as its polls,

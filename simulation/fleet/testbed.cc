@@ -25,8 +25,13 @@ Testbed::Testbed(const FleetOptions& options)
   scale_latency(fabric.get_options().latency);
   scale_etcd_latencies(client);
   for (int index = 0; index < options.host_count; ++index) {
-    add_host(get_host_name(index), options.get_domain_name(index), kStoresPerHost, options.get_store_capacity_bytes());
+    add_host(get_host_name(index), options.get_domain_name(index), kStoresPerHost,
+             options.get_store_capacity_bytes());
     scale_etcd_latencies(hosts.at(get_host_name(index)));
+  }
+  for (int index = 0; options.domains_per_group > 1 && index < options.domain_count; ++index) {
+    domain_groups[options.get_domain_name(index)] =
+        fmt::format("group{}", index / options.domains_per_group);
   }
   for (const char* name : {"placement0", "placement1"}) scale_etcd_latencies(start_instance(name));
   scheduler.run_for(1s);

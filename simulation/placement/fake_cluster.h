@@ -55,7 +55,8 @@ class FakeCluster {
     instance.service.emplace(instance.process, instance.network, instance.store,
                              PlacementOptions{.listen_address = name + ":1",
                                               .host_replacement_delay = replacement_delay,
-                                              .control_plane = control_plane});
+                                              .control_plane = control_plane,
+                                              .domain_groups = domain_groups});
     instance.service->start().IgnoreError();
     return instance;
   }
@@ -117,8 +118,10 @@ class FakeCluster {
   sim::KeyValueService etcd{scheduler};
   Daemon client{*this, "client", {"client", PeerRole::kAdministrator}};
   std::map<std::string, Daemon> hosts;
-  Duration replacement_delay = kReplacementDelay;  // These two apply to instances that start later.
+  Duration replacement_delay =
+      kReplacementDelay;  // These three apply to instances that start later.
   ControlPlaneLayout control_plane;
+  DomainGroups domain_groups;
   std::map<std::string, Instance> instances;
   fleet::DataRates rates{.copy_bytes_per_second = 1024.0 * kGiB};
   fleet::SimulatedFleet fleet{client.process, client.store, rates};

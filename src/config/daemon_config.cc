@@ -106,6 +106,24 @@ void read_host_aliases(ConfigFile& file, std::map<std::string, std::string>& hos
   file.read_strings("host_aliases", entries, add_alias, kOptional);
 }
 
+void read_domain_groups(ConfigFile& file, placement::DomainGroups& groups) {
+  const auto add_domain = [&](const std::string& entry) {
+    const size_t separator = entry.rfind('=');
+    if (separator == std::string::npos)
+      return absl::InvalidArgumentError(fmt::format("expected DOMAIN=GROUP, found '{}'", entry));
+    const std::string domain = entry.substr(0, separator);
+    const std::string group = entry.substr(separator + 1);
+    REMORA_RETURN_IF_ERROR(metadata::validate_domain(domain));
+    REMORA_RETURN_IF_ERROR(metadata::validate_domain(group));
+    if (groups.emplace(metadata::normalize_domain(domain), metadata::normalize_domain(group))
+            .second)
+      return absl::OkStatus();
+    return absl::InvalidArgumentError(fmt::format("domain '{}' is listed twice", domain));
+  };
+  std::vector<std::string> entries;
+  file.read_strings("domain_groups", entries, add_domain, kOptional);
+}
+
 }  // namespace
 
 int choose_io_thread_count(int device_count, int share_count) {
@@ -184,6 +202,7 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
   file.read_seconds("replacement_delay_seconds", config.placement.host_replacement_delay);
   file.read_seconds("step_interval_seconds", config.placement.step_interval);
   read_host_aliases(file, config.placement.control_plane.hosts_by_alias);
+  read_domain_groups(file, config.placement.domain_groups);
   read_daemon_config(file, config.placement.listen_address, config.daemon);
   REMORA_RETURN_IF_ERROR(file.finish());
   return config;

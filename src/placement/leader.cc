@@ -9,7 +9,7 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                const PlacementOptions& options)
     : store_(loop, store),
       host_events_(events),
-      monitor_(loop, network, store_, hosts_, options.host_replacement_delay,
+      monitor_(loop, network, store_, hosts_, options.host_replacement_delay, options.domain_groups,
                {.on_cache_update = [this] { start_if_ready(); },
                 .on_host_change = std::bind_front(&Leader::handle_host_change, this),
                 .on_volume_report =

@@ -10,6 +10,7 @@
 #include "io/key_value_store.h"
 #include "io/network.h"
 #include "placement/commands/control_plane_layout.h"
+#include "placement/state/host_view.h"
 
 namespace remora {
 
@@ -22,6 +23,10 @@ struct PlacementOptions {
   // matters more. See journal/step-pacing.md.
   Duration step_interval{};
   placement::ControlPlaneLayout control_plane{};
+  // A group's domains share no volume, so they can be patched together. Empty, because a group
+  // moves existing copies, and suits only clusters with over 15 domains. See
+  // journal/domain-groups.md.
+  placement::DomainGroups domain_groups{};
 };
 
 // Thread ownership: the event loop's thread. The constructor's references must outlive the object.

@@ -81,12 +81,12 @@ void CopyLimiter::run_round() {
   for (const auto& [name, host] : context_.hosts.get_hosts()) {
     if (!host.is_up) continue;
     hosts.push_back(&host);
-    ++counts_by_domain[host.domain].host_count;
-    counts_by_domain[host.domain].receiving_host_count +=
+    ++counts_by_domain[host.get_own_domain()].host_count;
+    counts_by_domain[host.get_own_domain()].receiving_host_count +=
         receiving_store_counts_[name] != 0 ? 1 : 0;
   }
   auto send_limits = [this, counts_by_domain](const HostView* host) mutable {
-    ReceiverCounts counts = counts_by_domain[host->domain];
+    ReceiverCounts counts = counts_by_domain[host->get_own_domain()];
     counts.store_count = host->stores.size();
     counts.receiving_store_count = receiving_store_counts_[host->name];
     context_.monitor.call_host(

@@ -237,7 +237,7 @@ void HostCommands::describe_hosts(std::vector<std::string> names, bool awaits_re
 proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
   proto::HostStatus status;
   status.set_name(host.name);
-  status.set_domain(host.domain);
+  status.set_domain(host.get_own_domain());
   status.set_zone(host.zone);
   status.set_is_up(host.is_up);
   status.set_is_incompatible(host.is_incompatible);

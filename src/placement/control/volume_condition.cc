@@ -160,7 +160,13 @@ std::string describe_condition(Context context, const VolumeLayout& layout,
     causes.push_back(
         fmt::format("the owner, host {}, does not report it", record.attachment().host()));
   }
-  if (condition.type == &kVolumeDomainShared) causes.emplace_back("two copies share a domain");
+  if (condition.type == &kVolumeDomainShared) {
+    const bool has_group = std::ranges::any_of(layout.get_members(), [](const MemberView& member) {
+      return !member.host->grouped_domain.empty();
+    });
+    causes.emplace_back(has_group ? "two copies share a domain or a domain group"
+                                  : "two copies share a domain");
+  }
   if (has_unidentified_incomplete_copy(layout)) {
     causes.emplace_back("its last detach left a copy incomplete");
   }

@@ -19,7 +19,7 @@ constexpr uint64_t kLowSpaceBytes = 32 * kMiB;
 proto::ClusterStatus::Host describe_host(Context context, const HostView& view) {
   proto::ClusterStatus::Host host;
   host.set_name(view.name);
-  host.set_domain(view.domain);
+  host.set_domain(view.get_own_domain());
   host.set_is_up(view.is_up);
   host.set_is_draining(view.is_draining);
   host.set_is_retiring(view.is_retiring);

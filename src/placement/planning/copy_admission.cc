@@ -68,7 +68,7 @@ bool CopyAdmission::admits_copy(const Copy& copy) const {
     const int shares = get_source_shares(copy);
     return is_within_limit(source_hosts_, source->name, copy.purpose, shares,
                            limits.per_source_host) &&
-           is_within_limit(source_domains_, source->domain, copy.purpose, shares,
+           is_within_limit(source_domains_, source->get_own_domain(), copy.purpose, shares,
                            limits.per_domain);
   };
   return std::ranges::all_of(copy.sources, admits_source) &&
@@ -76,11 +76,16 @@ bool CopyAdmission::admits_copy(const Copy& copy) const {
 }
 
 bool CopyAdmission::admits_target(proto::CopyPurpose purpose, const HostView& target) const {
+  if (purpose > proto::COPY_PURPOSE_REPAIR && receives_repair(target)) return false;
   const CopyLimits limits = get_copy_limits(purpose);
   return is_within_limit(target_hosts_, target.name, purpose, kSharesPerCopy,
                          limits.per_target_host) &&
-         is_within_limit(target_domains_, target.domain, purpose, kSharesPerCopy,
+         is_within_limit(target_domains_, target.get_own_domain(), purpose, kSharesPerCopy,
                          limits.per_domain);
+}
+
+bool CopyAdmission::receives_repair(const HostView& target) const {
+  return !is_within_limit(target_hosts_, target.name, proto::COPY_PURPOSE_REPAIR, 0, /*limit=*/0);
 }
 
 TargetSpace CopyAdmission::measure_target_space(proto::CopyPurpose purpose,
@@ -119,10 +124,12 @@ std::vector<CopyAdmission::Charge> CopyAdmission::list_charges(const std::vector
   for (const Copy& copy : copies) {
     if (copy.sources.empty()) continue;
     charges.push_back({&target_hosts_, copy.target->name, copy.purpose, kSharesPerCopy});
-    charges.push_back({&target_domains_, copy.target->domain, copy.purpose, kSharesPerCopy});
+    charges.push_back(
+        {&target_domains_, copy.target->get_own_domain(), copy.purpose, kSharesPerCopy});
     for (const HostView* source : copy.sources) {
       charges.push_back({&source_hosts_, source->name, copy.purpose, get_source_shares(copy)});
-      charges.push_back({&source_domains_, source->domain, copy.purpose, get_source_shares(copy)});
+      charges.push_back(
+          {&source_domains_, source->get_own_domain(), copy.purpose, get_source_shares(copy)});
     }
   }
   return charges;

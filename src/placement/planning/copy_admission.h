@@ -48,7 +48,7 @@ struct TargetSpace {
 // counts derive from the volume records, so a new leader arrives at the same ones.
 //
 // A limit counts the copies of its own purpose and of more urgent ones. So relocation yields to
-// repair, and never delays it.
+// repair, and never delays its start. Nor does it start to a host that receives a repair.
 class CopyAdmission {
  public:
   explicit CopyAdmission(HostTable& hosts) : hosts_(hosts) {}
@@ -58,6 +58,8 @@ class CopyAdmission {
   // True if the limits of the copy's sources, and of its target if it has one, permit its start.
   bool admits_copy(const Copy& copy) const;
   bool admits_target(proto::CopyPurpose purpose, const HostView& target) const;
+  // True if a repair to `target` is requested or running.
+  bool receives_repair(const HostView& target) const;
   // Visits every host.
   TargetSpace measure_target_space(proto::CopyPurpose purpose, uint64_t max_store_percent) const;
 

@@ -210,10 +210,15 @@ class Planner {
                       is_repair_ ? nullptr : guest_host,
                       {.total_bytes = layout_.get_copy_bytes()},
                       max_percent_};
-    const HostView* target =
-        !admission_.admits_copy(*plan_.copy) ? nullptr : find_target([&](const HostView& host) {
-          return admission_.admits_target(purpose, host);
-        });
+    if (!admission_.admits_copy(*plan_.copy)) return set_wait_reason(kAdmissionWaitReason);
+    const auto is_admitted = [&](const HostView& host) {
+      return admission_.admits_target(purpose, host);
+    };
+    // A host's copies share its rate, and a third of a device's volumes have their guests there.
+    const HostView* target = !is_repair_ ? nullptr : find_target([&](const HostView& host) {
+      return !admission_.receives_repair(host) && is_admitted(host);
+    });
+    if (target == nullptr) target = find_target(is_admitted);
     if (target == nullptr) return set_wait_reason(kAdmissionWaitReason);
     start_copy(*target, ReplicaId());
   }

@@ -28,11 +28,12 @@ std::string get_host_name(const std::string& key) {
 }  // namespace
 
 HostMonitor::HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store, HostTable& table,
-                         Duration replacement_delay, Events events)
+                         Duration replacement_delay, DomainGroups domain_groups, Events events)
     : loop_(loop),
       store_(store),
       table_(table),
       replacement_delay_(replacement_delay),
+      domain_groups_(std::move(domain_groups)),
       events_(std::move(events)),
       poll_interval_(kStandbyPollInterval),
       records_(
@@ -194,7 +195,7 @@ void HostMonitor::handle_record(const std::string& name, const proto::HostRecord
       !previous.has_grant()) {
     restarts_.record_restart(name, loop_.get_time());
   }
-  update_view(name, [&](HostView& view) { view.apply_record(*record); });
+  update_view(name, [&](HostView& view) { view.apply_record(*record, domain_groups_); });
   poll_host(name, kPollTimeout, [] {});
 }
 

@@ -35,7 +35,7 @@ class HostMonitor {
   };
 
   HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store, HostTable& table,
-              Duration replacement_delay, Events events);
+              Duration replacement_delay, DomainGroups domain_groups, Events events);
 
   bool is_loaded() const { return records_.is_loaded() && policies_.is_loaded(); }
   bool is_registered(const std::string& name) const { return hosts_.contains(name); }
@@ -131,6 +131,7 @@ class HostMonitor {
   KeyValueStore& store_;
   HostTable& table_;
   Duration replacement_delay_;
+  DomainGroups domain_groups_;
   Events events_;
   std::map<std::string, Host> hosts_;
   // Reused by every poll, which otherwise allocates and frees several messages for each volume.

@@ -82,10 +82,12 @@ void update_replicas(std::vector<ReplicaView>& replicas, const std::vector<Repli
 
 }  // namespace
 
-void HostView::apply_record(const proto::HostRecord& record) {
+void HostView::apply_record(const proto::HostRecord& record, const DomainGroups& groups) {
   is_awaiting_poll = (is_up || is_awaiting_poll) && boot_count == record.boot_count();
   is_up = false;
   domain = metadata::normalize_domain(record.domain().empty() ? name : record.domain());
+  const auto group = groups.find(domain);
+  grouped_domain = group != groups.end() ? std::exchange(domain, group->second) : "";
   zone = record.zone();
   boot_count = record.boot_count();
   is_lost_in_recovery = record.is_lost_in_recovery();

@@ -73,9 +73,15 @@ struct Reservation {
   uint64_t total_bytes = 0;
 };
 
+// The group of each domain that has one. Both names are in their normal form.
+using DomainGroups = std::map<std::string, std::string>;
+
 struct HostView {
   std::string name;
-  std::string domain;  // Empty if the host has never had a record.
+  // No two copies of a volume should share it: the host's own domain, or the group that contains
+  // that. Empty if the host has never had a record.
+  std::string domain;
+  std::string grouped_domain;  // The host's own domain, if `domain` is a group.
   std::string zone;
   uint64_t boot_count = 0;
   bool is_up = false;      // It answered the last poll.
@@ -107,7 +113,7 @@ struct HostView {
   double load = 0;
 
   // The host is down until its next report.
-  void apply_record(const proto::HostRecord& record);
+  void apply_record(const proto::HostRecord& record, const DomainGroups& groups);
   // True if `report` lists the stores of the host's record.
   bool matches_report(const proto::HostReport& report) const;
   // `report` must match, and be complete or based on the last one. `time` is when it was requested.
@@ -119,6 +125,10 @@ struct HostView {
   // Returns the properties whose change requires new plans for the host's volumes.
   std::vector<uint64_t> encode_planning_state() const;
 
+  // The domain whose network link the host's copies use, and that the operator sees.
+  const std::string& get_own_domain() const {
+    return grouped_domain.empty() ? domain : grouped_domain;
+  }
   bool has_grant() const { return maintenance == proto::MAINTENANCE_STATE_GRANTED; }
   bool is_healthy() const;  // Up, with a store in service.
   bool is_in_service() const { return is_healthy() && !is_draining && !has_grant(); }

@@ -47,10 +47,11 @@ const VolumeCatalog::VolumeIndex& VolumeCatalog::get_volumes_on(const std::strin
 
 std::set<std::string> VolumeCatalog::list_sibling_hosts(const proto::VolumeRecord& record) const {
   const std::string& vm_uuid = record.attachment().vm().uuid();
-  if (vm_uuid.empty()) return {};
+  const auto siblings = volumes_by_vm_.find(vm_uuid);
+  if (siblings == volumes_by_vm_.end()) return {};
   std::set<std::string> hosts;
-  for (const auto& [id, other] : get_volumes_on(record.attachment().host())) {
-    if (other->id() == record.id() || other->attachment().vm().uuid() != vm_uuid) continue;
+  for (const auto& [id, other] : siblings->second) {
+    if (other->id() == record.id()) continue;
     for (const proto::Member& member : other->members()) {
       if (member.role() != proto::ROLE_SPARE) hosts.insert(member.host());
     }
@@ -139,6 +140,9 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   for (const std::string& host : collect_hosts(volume.record)) {
     volumes_by_host_[host][id] = &volume.record;
   }
+  if (const std::string& uuid = volume.record.attachment().vm().uuid(); !uuid.empty()) {
+    volumes_by_vm_[uuid][id] = &volume.record;
+  }
   if (volume.record.has_predecessor()) {
     volumes_by_source_[volume.record.predecessor().attachment().host()][id] = &volume.record;
   }
@@ -156,6 +160,11 @@ void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
   const auto name = volume_by_name_.find(record.name());
   if (name != volume_by_name_.end() && name->second == id) volume_by_name_.erase(name);
   for (const std::string& host : collect_hosts(record)) volumes_by_host_[host].erase(id);
+  if (const auto vm = volumes_by_vm_.find(record.attachment().vm().uuid());
+      vm != volumes_by_vm_.end()) {
+    vm->second.erase(id);
+    if (vm->second.empty()) volumes_by_vm_.erase(vm);
+  }
   volumes_by_source_[record.predecessor().attachment().host()].erase(id);
   hosts_.count_members(record, -1);
 }

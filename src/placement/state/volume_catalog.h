@@ -71,12 +71,13 @@ class VolumeCatalog {
   HostTable& hosts_;
   Callback<void(VolumeId)> on_change_;
   std::map<std::string, VolumeId> volume_by_name_;
-  // These three are never iterated.
+  // These four are never iterated.
   absl::flat_hash_map<VolumeId, const VersionedVolume*> volume_by_id_;
   absl::node_hash_map<std::string, VolumeIndex> volumes_by_host_;
   absl::node_hash_map<std::string, VolumeIndex> volumes_by_source_;
-  std::map<VolumeId, DirectDestination> direct_destinations_;  // Until a later epoch is recorded.
-  std::map<uint64_t, int> clone_counts_;                       // By snapshot id.
+  absl::flat_hash_map<std::string, VolumeIndex> volumes_by_vm_;  // By the attachment's UUID.
+  std::map<VolumeId, DirectDestination> direct_destinations_;    // Until a later epoch is recorded.
+  std::map<uint64_t, int> clone_counts_;                         // By snapshot id.
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
 };
