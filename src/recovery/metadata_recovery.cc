@@ -15,8 +15,11 @@ namespace {
 constexpr Duration kRoundInterval = 1s;
 constexpr Duration kPhaseTimeout = 10s;
 constexpr Duration kInventoryTimeout = 5s;
-// Exceeds the time for which the rebuild of a large cluster blocks the event loop.
-constexpr Duration kLeaseDuration = 15s;
+// All inventories of a large cluster take longer than kInventoryTimeout to receive and decode.
+constexpr size_t kParallelInventoryCount = 32;
+// A rebuild blocks the event loop, so the lease also covers a multiple of the survey's rebuild.
+constexpr Duration kMinLeaseDuration = 15s;
+constexpr int kLeaseRebuildMultiple = 4;
 constexpr size_t kMaxOperationCount = 128;  // etcd's limit for one transaction.
 constexpr size_t kParallelTransactionCount = 8;
 
@@ -93,20 +96,29 @@ void MetadataRecovery::start_round() {
 }
 
 void MetadataRecovery::collect_inventories() {
+  for (const auto& [host, address] : addresses_) {
+    if (!options_.declarations.lost_hosts.contains(host) && !inventories_.contains(host))
+      unasked_hosts_.push_back(host);
+  }
+  pending_count_ = kParallelInventoryCount;
+  for (size_t index = 0; index < kParallelInventoryCount; ++index) request_next_inventory();
+}
+
+void MetadataRecovery::request_next_inventory() {
+  if (unasked_hosts_.empty()) {
+    if (--pending_count_ == 0) finish_round();
+    return;
+  }
+  const std::string host = std::move(unasked_hosts_.front());
+  unasked_hosts_.pop_front();
   proto::InventoryRequest request;
   *request.mutable_next_generation() = generation_;
-  for (const auto& [host, address] : addresses_) {
-    if (options_.declarations.lost_hosts.contains(host) || inventories_.contains(host)) continue;
-    ++pending_count_;
-    channels_.get_channel(host).call(rpc::kGetInventory, request, kInventoryTimeout,
-                                     [this, host](absl::StatusOr<proto::Inventory> inventory) {
-                                       host_failures_[host] = inventory.status();
-                                       if (inventory.ok())
-                                         inventories_[host] = *std::move(inventory);
-                                       if (--pending_count_ == 0) finish_round();
-                                     });
-  }
-  if (pending_count_ == 0) finish_round();
+  channels_.get_channel(host).call(rpc::kGetInventory, request, kInventoryTimeout,
+                                   [this, host](absl::StatusOr<proto::Inventory> inventory) {
+                                     host_failures_[host] = inventory.status();
+                                     if (inventory.ok()) inventories_[host] = *std::move(inventory);
+                                     request_next_inventory();
+                                   });
 }
 
 void MetadataRecovery::finish_round() {
@@ -115,6 +127,8 @@ void MetadataRecovery::finish_round() {
   }
   // Only a later round shows that no further host is about to publish its address.
   if (std::exchange(previous_host_count_, inventories_.size()) != inventories_.size()) {
+    // A large cluster's first round may outlast the phase.
+    deadline_ = std::max(deadline_, loop_.get_time() + kInventoryTimeout);
     return timer_.start(kRoundInterval, [this] { start_round(); });
   }
   update_rebuilt_metadata();
@@ -139,8 +153,10 @@ void MetadataRecovery::finish_round() {
 }
 
 void MetadataRecovery::update_rebuilt_metadata() {
+  const Instant start_time = loop_.get_time();
   rebuilt_ = rebuild_metadata(etcd_, options_.backup, inventories_, generation_.number(),
                               options_.declarations);
+  rebuild_duration_ = loop_.get_time() - start_time;
 }
 
 // All guests already wait, so up to two hosts that have failed since the survey count as lost. More
@@ -183,11 +199,12 @@ void MetadataRecovery::retry_round(const absl::Status& cause) {
 }
 
 void MetadataRecovery::acquire_lease() {
-  store_.grant_lease(kLeaseDuration, lifetime_.guard([this](const absl::StatusOr<LeaseId>& lease) {
-    if (!lease.ok()) return retry_round(lease.status());
-    renew_lease(*lease);
-    freeze_generation(*lease);
-  }));
+  store_.grant_lease(kMinLeaseDuration + kLeaseRebuildMultiple * rebuild_duration_,
+                     lifetime_.guard([this](const absl::StatusOr<LeaseId>& lease) {
+                       if (!lease.ok()) return retry_round(lease.status());
+                       renew_lease(*lease);
+                       freeze_generation(*lease);
+                     }));
 }
 
 // An expired lease only lets another run supersede this one.

@@ -38,6 +38,7 @@ class MetadataRecovery {
   bool is_sealing() const { return lock_revision_ != 0; }
   void start_round();
   void collect_inventories();
+  void request_next_inventory();
   void finish_round();
   void update_rebuilt_metadata();
   void skip_failed_hosts();
@@ -64,10 +65,12 @@ class MetadataRecovery {
   Snapshot etcd_;
   std::map<std::string, std::string> addresses_;  // By host.
   std::map<std::string, absl::Status> host_failures_;
-  size_t pending_count_ = 0;  // Of inventory requests, and then of transactions.
+  std::deque<std::string> unasked_hosts_;  // In this round.
+  size_t pending_count_ = 0;               // Of inventory requests, and then of transactions.
   size_t previous_host_count_ = 0;
   Inventories inventories_;
   RebuiltMetadata rebuilt_;
+  Duration rebuild_duration_{};
 
   Revision lock_revision_ = 0;
   proto::Generation generation_;  // The one that the hosts are sealed for.

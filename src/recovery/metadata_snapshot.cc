@@ -8,7 +8,7 @@
 namespace remora::recovery {
 namespace {
 
-constexpr Duration kSnapshotTimeout = 60s;
+constexpr Duration kSnapshotTimeout = 180s;
 
 Snapshot make_snapshot(const std::vector<KeyValue>& entries) {
   Snapshot snapshot;
@@ -36,7 +36,7 @@ void SnapshotReader::read_snapshot(ResultCallback<Snapshot> done) {
   store_.read(metadata::kGenerationKey, lifetime_.guard([this](const auto& entry) {
     if (!entry.ok()) return finish_read(entry.status());
     timer_.start(kSnapshotTimeout, [this] {
-      finish_read(absl::DeadlineExceededError("etcd did not return the metadata within 60 s"));
+      finish_read(absl::DeadlineExceededError("etcd did not return the metadata within 180 s"));
     });
     watch_ = store_.watch(metadata::kRootPrefix, [this](const WatchUpdate& update) {
       if (!update.is_snapshot) return;
