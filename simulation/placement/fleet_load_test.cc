@@ -27,6 +27,42 @@ TEST_F(FleetLoadTest, LeastLoadedHostDoesNotReceiveAllSparesOfADrain) {
   EXPECT_LT(spare_count, 7 * kSpareCount * kVolumesPerHost);
 }
 
+TEST_F(FleetLoadTest, PagesOfAPlanEqualTheWholePlan) {
+  add_hosts(6);
+  for (int index = 0; index < 12; ++index)
+    add_guest(std::to_string(index), fmt::format("host{}", index % 6));
+  scheduler.run_for(1s);
+  proto::PlanMaintenanceRequest request;
+  request.set_assumes_drains(true);
+  const proto::MaintenancePlan whole = call(rpc::kPlanMaintenance, request).value();
+  ASSERT_EQ(whole.total_batch_count(), 6);
+  proto::MaintenancePlan joined;
+  request.set_max_batch_count(2);
+  for (const int index : {0, 2, 4}) {
+    request.set_first_batch_index(index);
+    joined.MergeFrom(call(rpc::kPlanMaintenance, request).value());
+  }
+  EXPECT_EQ(joined.DebugString(), whole.DebugString());
+}
+
+TEST_F(FleetLoadTest, HostListingThatExceedsAFrameHasPages) {
+  add_hosts(5);
+  for (const auto& [name, host] : hosts) {
+    fleet.set_report_filter(name, [](proto::HostReport& report) {
+      report.mutable_stores(0)->set_path(std::string(4 * kMiB, 'x'));
+    });
+  }
+  scheduler.run_for(1s);
+  proto::ListHostsRequest request;
+  std::vector<std::string> names;
+  do {
+    const proto::ListHostsResponse page = call(rpc::kListHosts, request).value();
+    for (const proto::HostStatus& host : page.hosts()) names.push_back(host.name());
+    request.set_start_after(page.next_start_after());
+  } while (!request.start_after().empty());
+  EXPECT_THAT(names, testing::ElementsAre("host0", "host1", "host2", "host3", "host4"));
+}
+
 TEST_F(FleetLoadTest, PreparationReachesTheDestinationWithoutAnEtcdRead) {
   add_hosts(5);
   add_guest("db", "host0");

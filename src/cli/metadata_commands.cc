@@ -20,7 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Ten times a backup of the most volumes that a cluster may have.
+// Seven times a backup of the most volumes that a cluster may have.
 constexpr uint64_t kMaxBackupBytes = kGiB;
 
 struct MetadataArguments {

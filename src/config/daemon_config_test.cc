@@ -199,5 +199,20 @@ TEST_F(ConfigTest, ValidatesHostAliases) {
   EXPECT_THAT(load_aliases("'etcd.test=a', 'etcd.test=b'"), HasSubstr("both 'a' and 'b'"));
 }
 
+TEST_F(ConfigTest, NormalizesDomainGroupsAndRefusesAmbiguousOnes) {
+  const auto load_groups = [&](const std::string& entries) {
+    const std::string node_text = kNodeConfig;
+    std::ofstream(get_path() / "placement.toml")
+        << node_text.substr(node_text.find("etcd_endpoints"))
+        << "listen_address = '10.0.0.7:7401'\ndomain_groups = [" << entries << "]\n";
+    return load_placement_config(get_path() / "placement.toml");
+  };
+  EXPECT_EQ(load_groups("'Rack1=A', 'rack2 = a'").value().placement.domain_groups,
+            (placement::DomainGroups{{"rack1", "a"}, {"rack2", "a"}}));
+  EXPECT_THAT(load_groups("'rack1'").status().ToString(), HasSubstr("expected DOMAIN=GROUP"));
+  EXPECT_THAT(load_groups("'rack1=a', 'RACK1=b'").status().ToString(), HasSubstr("listed twice"));
+  for (const char* entry : {"'=a'", "'rack1='"}) EXPECT_FALSE(load_groups(entry).ok()) << entry;
+}
+
 }  // namespace
 }  // namespace remora

@@ -20,10 +20,7 @@ absl::Status set_host_draining(PlacementClient& client, const std::string& host,
 
 absl::StatusOr<proto::ListHostsResponse> list_current_hosts(PlacementClient& client,
                                                             const std::string& host) {
-  proto::ListHostsRequest request;
-  request.set_host(host);
-  request.set_awaits_reports(true);
-  return client.call_idempotent(rpc::kListHosts, request);
+  return client.list_hosts(host, /*awaits_reports=*/true);
 }
 
 absl::Status wait_until_drained(PlacementClient& client, const HostArguments& arguments) {

@@ -340,9 +340,7 @@ absl::Status check_detach_quorum(PlacementClient& client, const proto::VolumeSta
   }
   if (hosts.size() >= kCopyCount) return absl::OkStatus();
   // Any host that is up can get a spare.
-  proto::ListHostsRequest request;
-  request.set_awaits_reports(true);
-  REMORA_ASSIGN_OR_RETURN(const auto response, client.call_idempotent(rpc::kListHosts, request));
+  REMORA_ASSIGN_OR_RETURN(const auto response, client.list_hosts("", /*awaits_reports=*/true));
   for (const proto::HostStatus& host : response.hosts()) {
     if (host.is_up() && host.capacity_bytes() != 0) hosts.insert(host.name());
   }

@@ -135,8 +135,22 @@ CommandResult plan_maintenance(PlacementClient& client, const HostArguments& arg
   request.set_max_batch_size(arguments.max_batch_size);
   request.set_max_volumes_per_host(arguments.max_volumes_per_host);
   request.set_assumes_drains(arguments.drains_hosts);
-  REMORA_ASSIGN_OR_RETURN(const proto::MaintenancePlan plan,
-                          client.call_idempotent(rpc::kPlanMaintenance, request));
+  proto::MaintenancePlan plan;
+  std::set<std::string> hosts;
+  do {
+    request.set_first_batch_index(plan.batches_size());
+    REMORA_ASSIGN_OR_RETURN(const auto page,
+                            client.call_idempotent(rpc::kPlanMaintenance, request));
+    // The service computes the plan again for each page.
+    bool is_consistent =
+        plan.batches().empty() || page.total_batch_count() == plan.total_batch_count();
+    for (const proto::MaintenancePlan::Batch& batch : page.batches()) {
+      for (const std::string& host : batch.hosts()) is_consistent &= hosts.insert(host).second;
+    }
+    if (!is_consistent)
+      return absl::AbortedError("the batches have changed during the command; repeat it");
+    plan.MergeFrom(page);
+  } while (std::cmp_less(plan.batches_size(), plan.total_batch_count()));
   return describe_plan(plan);
 }
 

@@ -136,10 +136,19 @@ absl::Status PlacementClient::find_leader() {
   return absl::IsNotFound(status) ? absl::OkStatus() : status;
 }
 
-absl::StatusOr<proto::ListHostsResponse> PlacementClient::list_hosts(const std::string& host) {
+absl::StatusOr<proto::ListHostsResponse> PlacementClient::list_hosts(const std::string& host,
+                                                                     bool awaits_reports,
+                                                                     Duration timeout) {
   proto::ListHostsRequest request;
   request.set_host(host);
-  return call_idempotent(rpc::kListHosts, request);
+  request.set_awaits_reports(awaits_reports);
+  proto::ListHostsResponse listing;
+  do {
+    REMORA_ASSIGN_OR_RETURN(const auto page, call_idempotent(rpc::kListHosts, request, timeout));
+    listing.mutable_hosts()->MergeFrom(page.hosts());
+    request.set_start_after(page.next_start_after());
+  } while (!request.start_after().empty());
+  return listing;
 }
 
 absl::StatusOr<proto::HostStatus> PlacementClient::get_host_status(const std::string& host) {

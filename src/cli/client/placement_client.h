@@ -93,7 +93,9 @@ class PlacementClient {
   // Selects the leader's endpoint with a read-only call.
   absl::Status find_leader();
   // Lists all hosts if `host` is empty.
-  absl::StatusOr<proto::ListHostsResponse> list_hosts(const std::string& host);
+  absl::StatusOr<proto::ListHostsResponse> list_hosts(const std::string& host,
+                                                      bool awaits_reports = false,
+                                                      Duration timeout = kCallTimeout);
   // Fails with kNotFound if `host` has never registered.
   absl::StatusOr<proto::HostStatus> get_host_status(const std::string& host);
 

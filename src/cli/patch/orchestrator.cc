@@ -85,15 +85,23 @@ void Orchestrator::run_batches(StatusCallback done) {
             });
 }
 
-void Orchestrator::load_hosts(StatusCallback done) {
-  client_.call_idempotent(rpc::kListHosts, {},
-                          [this, done = std::move(done)](const auto& response) mutable {
-                            if (!response.ok()) return done(response.status());
-                            host_statuses_.clear();
-                            for (const proto::HostStatus& host : response->hosts())
-                              host_statuses_[host.name()] = host;
-                            done(absl::OkStatus());
-                          });
+void Orchestrator::load_hosts(StatusCallback done) { load_host_pages({}, std::move(done)); }
+
+void Orchestrator::load_host_pages(proto::ListHostsResponse listing, StatusCallback done) {
+  proto::ListHostsRequest request;
+  request.set_start_after(listing.next_start_after());
+  listing.clear_next_start_after();
+  auto add_page = [this, listing = std::move(listing),
+                   done = std::move(done)](const auto& page) mutable {
+    if (!page.ok()) return done(page.status());
+    listing.MergeFrom(*page);
+    if (!listing.next_start_after().empty())
+      return load_host_pages(std::move(listing), std::move(done));
+    host_statuses_.clear();
+    for (const proto::HostStatus& host : listing.hosts()) host_statuses_[host.name()] = host;
+    done(absl::OkStatus());
+  };
+  client_.call_idempotent(rpc::kListHosts, request, std::move(add_page));
 }
 
 // Plans anew for each batch, because VMs are created and deleted during a cycle.
@@ -119,6 +127,7 @@ void Orchestrator::request_plan(const HostSet& hosts, ResultCallback<proto::Main
   request.set_max_batch_size(state_.max_batch_size);
   request.set_max_volumes_per_host(state_.max_volumes_per_host);
   request.set_assumes_drains(state_.drains_hosts);
+  request.set_max_batch_count(1);
   client_.call_idempotent(rpc::kPlanMaintenance, request, std::move(done));
 }
 

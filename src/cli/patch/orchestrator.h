@@ -65,6 +65,7 @@ class Orchestrator {
 
   // The steps of a batch.
   void load_hosts(StatusCallback done);
+  void load_host_pages(proto::ListHostsResponse listing, StatusCallback done);
   void plan_batch(StatusCallback done);
   void request_plan(const HostSet& hosts, ResultCallback<proto::MaintenancePlan> done);
   absl::Status add_moves(const proto::MaintenancePlan::Batch& batch);

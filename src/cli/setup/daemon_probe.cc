@@ -67,9 +67,7 @@ absl::Status check_daemons_are_stopped(const AuthorityDirectory& authority,
                                        const std::vector<FailedProbe>& probes) {
   if (probes.empty()) return absl::OkStatus();
   REMORA_ASSIGN_OR_RETURN(auto client, PlacementClient::create(authority.get_directory()));
-  proto::ListHostsRequest request;
-  request.set_awaits_reports(true);
-  const auto listing = client.call_idempotent(rpc::kListHosts, request, kProbeTimeout);
+  const auto listing = client.list_hosts("", /*awaits_reports=*/true, kProbeTimeout);
   std::set<std::string> down_hosts;
   if (listing.ok()) {
     for (const proto::HostStatus& host : listing->hosts()) {

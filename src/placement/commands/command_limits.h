@@ -8,6 +8,9 @@
 
 namespace remora::placement {
 
+// A paged reply ends with the entry that takes it past this size, which is half a frame's.
+inline constexpr size_t kMaxPageBytes = 8 << 20;
+
 struct CommandLimits {
   CommandDeadline deadline;  // From the command's arrival.
   // Fails unless the caller may run the command on `record`. Requests to hosts are bound to the

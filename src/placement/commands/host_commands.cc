@@ -183,9 +183,12 @@ void HostCommands::list_hosts(const proto::ListHostsRequest& request,
     };
     return context_.monitor.refresh_host(request.host(), on_success(std::move(done), reply));
   }
-  context_.monitor.refresh_all_hosts([=, this, done = std::move(done)]() mutable {
-    describe_hosts(context_.monitor.list_hosts(), awaits_reports, std::move(done));
-  });
+  auto reply = [=, this, done = std::move(done)]() mutable {
+    std::vector<std::string> names = context_.monitor.list_hosts();
+    names.erase(names.begin(), std::ranges::upper_bound(names, request.start_after()));
+    describe_hosts(std::move(names), awaits_reports, std::move(done));
+  };
+  context_.monitor.refresh_all_hosts(std::move(reply));
 }
 
 void HostCommands::confirm_drains(std::vector<proto::DrainStatus*> drains, Callback<void()> done) {
@@ -212,8 +215,11 @@ void HostCommands::describe_hosts(std::vector<std::string> names, bool awaits_re
     const auto response = std::make_shared<proto::ListHostsResponse>();
     visit_in_slices(
         context_.loop, lifetime_, std::move(names), kHostsPerSlice,
-        [this, response](const std::string& name) {
-          *response->add_hosts() = make_host_status(context_.hosts.get_host(name));
+        [this, response, size_bytes = size_t{0}](const std::string& name) mutable {
+          if (size_bytes > kMaxPageBytes)
+            return response->set_next_start_after(response->hosts().rbegin()->name());
+          size_bytes += (*response->add_hosts() = make_host_status(context_.hosts.get_host(name)))
+                            .ByteSizeLong();
         },
         [this, response, done = std::move(done)]() mutable {
           std::vector<proto::DrainStatus*> drains;

@@ -1,5 +1,7 @@
 #include "placement/commands/maintenance_commands.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/resumable_guests.h"
 #include "placement/health/maintenance_check.h"
@@ -231,20 +233,32 @@ void MaintenanceCommands::plan_maintenance(const proto::PlanMaintenanceRequest& 
     }
     const auto planner = std::make_shared<MaintenancePlanner>(hosts, request);
     auto add_volumes = [this, planner,
-                        added = std::make_shared<std::set<VolumeId>>()](const HostView* host) {
+                        added = absl::flat_hash_set<VolumeId>()](const HostView* host) mutable {
       for (const auto& [volume, record] : context_.catalog.get_volumes_on(host->name)) {
-        if (added->insert(volume).second) planner->add_volume(context_.make_layout(*record));
+        if (added.insert(volume).second) planner->add_volume(context_.make_layout(*record));
       }
     };
-    auto plan_batches = [this, planner, done = std::move(done)]() mutable {
+    auto plan_batches = [this, planner, request, done = std::move(done)]() mutable {
       if (absl::Status status = planner->check_drain_targets(); !status.ok()) return done(status);
       const auto plan = std::make_shared<proto::MaintenancePlan>();
-      visit_in_slices(
-          context_.loop, lifetime_, planner->form_batches(), 1,
-          [planner, plan](const auto& batch) { *plan->add_batches() = planner->plan_moves(batch); },
-          [plan, done = std::move(done)]() mutable { done(std::move(*plan)); });
+      auto batches = planner->form_batches();
+      plan->set_total_batch_count(batches.size());
+      // The moves of the omitted first batches decide where the later ones find their guests.
+      auto add_batch = [planner, plan, request, index = uint32_t{0},
+                        size_bytes = size_t{0}](const auto& batch) mutable {
+        if (size_bytes > kMaxPageBytes ||
+            (request.max_batch_count() != 0 &&
+             std::cmp_equal(plan->batches_size(), request.max_batch_count())))
+          return;
+        proto::MaintenancePlan::Batch moves = planner->plan_moves(batch);
+        if (index++ < request.first_batch_index()) return;
+        size_bytes += moves.ByteSizeLong();
+        *plan->add_batches() = std::move(moves);
+      };
+      visit_in_slices(context_.loop, lifetime_, std::move(batches), 1, std::move(add_batch),
+                      [plan, done = std::move(done)]() mutable { done(std::move(*plan)); });
     };
-    visit_in_slices(context_.loop, lifetime_, hosts, kHostsPerSlice, add_volumes,
+    visit_in_slices(context_.loop, lifetime_, hosts, /*slice_size=*/1, std::move(add_volumes),
                     std::move(plan_batches));
   };
   reconciler_.call_when_planned([this, compute_plan = std::move(compute_plan)]() mutable {

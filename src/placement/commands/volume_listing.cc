@@ -12,8 +12,8 @@
 namespace remora::placement {
 namespace {
 
-// A page takes the event loop for about 2 ms.
-constexpr int kMaxExaminedVolumeCount = 1000;
+// A page takes the event loop for about 4 ms.
+constexpr int kMaxExaminedVolumeCount = 2000;
 constexpr uint32_t kMaxSortedPageSize = 100;
 
 using Order = proto::ListVolumesRequest::Order;
@@ -86,13 +86,41 @@ SortKey make_sort_key(const proto::VolumeRecord& record, const VolumeCondition& 
   }
 }
 
+// Returns a superset of the matches from an index, by name, unless no index has a page or less.
+std::optional<std::map<std::string, VolumeId>> find_candidates(
+    Context context, const Reconciler& reconciler, const proto::ListVolumesRequest& request) {
+  std::vector<VolumeId> ids;
+  if (const std::string& host = request.owner().empty() ? request.member_host() : request.owner();
+      !host.empty()) {
+    const auto& volumes = context.catalog.get_volumes_on(host);
+    if (std::ssize(volumes) > kMaxExaminedVolumeCount) return std::nullopt;
+    for (const auto& [id, record] : volumes) ids.push_back(id);
+  } else if (request.is_degraded() || request.is_at_risk()) {
+    for (const ConditionType* type : kConditionTypes) {
+      const std::set<VolumeId>& volumes = reconciler.get_volumes_with(*type);
+      if (std::ssize(ids) + std::ssize(volumes) > kMaxExaminedVolumeCount) return std::nullopt;
+      ids.insert(ids.end(), volumes.begin(), volumes.end());
+    }
+  } else {
+    return std::nullopt;
+  }
+  std::map<std::string, VolumeId> candidates;
+  for (const VolumeId id : ids) {
+    const VersionedVolume* volume = context.catalog.find_volume(id);
+    if (volume != nullptr && context.catalog.find_volume(volume->record.name()) == volume)
+      candidates.emplace(volume->record.name(), id);
+  }
+  return candidates;
+}
+
 // Examines the volumes after `start_after` until visit(record, condition), which gets the matches,
 // returns false. Returns the name after which to continue, or an empty string at the end.
 template <class Function>
 std::string scan_page(Context context, const Reconciler& reconciler,
                       const proto::ListVolumesRequest& request, const std::string& start_after,
                       Function visit) {
-  const auto& names = context.catalog.get_volumes_by_name();
+  const auto candidates = find_candidates(context, reconciler, request);
+  const auto& names = candidates ? *candidates : context.catalog.get_volumes_by_name();
   auto entry = start_after < request.name_prefix() ? names.lower_bound(request.name_prefix())
                                                    : names.upper_bound(start_after);
   for (int count = 1; entry != names.end() && entry->first.starts_with(request.name_prefix());

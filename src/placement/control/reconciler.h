@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 #include <optional>
@@ -104,11 +105,11 @@ class Reconciler {
   // Once for each command. It outlasts an entry, which a lagging watch can erase for a while.
   std::multiset<VolumeId> suspended_volumes_;
   std::set<std::string> changed_hosts_;  // Their volumes are runnable too.
-  std::set<VolumeId> runnable_volumes_;
-  std::set<VolumeId> round_volumes_;      // Those that have not run yet.
-  std::set<VolumeId> postponed_volumes_;  // They run when planning resumes.
-  std::set<VolumeId> volumes_needing_host_;
-  std::set<VolumeId> volumes_needing_domain_;
+  absl::btree_set<VolumeId> runnable_volumes_;
+  absl::btree_set<VolumeId> round_volumes_;      // Those that have not run yet.
+  absl::btree_set<VolumeId> postponed_volumes_;  // They run when planning resumes.
+  absl::btree_set<VolumeId> volumes_needing_host_;
+  absl::btree_set<VolumeId> volumes_needing_domain_;
   std::map<VolumeId, SpaceRequest> space_requests_;
   size_t domain_count_ = 0;  // At the last change of a host.
   std::map<const ConditionType*, std::set<VolumeId>> volumes_by_condition_;  // Never iterated.

@@ -6,8 +6,9 @@ namespace remora::placement {
 namespace {
 
 constexpr Duration kSampleInterval = 1s;
-// A drain's sample takes milliseconds. This bounds their share of the thread.
-constexpr Duration kDrainSampleSpacing = 90ms;
+// A drain's sample takes about 10 us for each volume. These bound their share of the thread.
+constexpr Duration kMinDrainSampleSpacing = 90ms;
+constexpr Duration kDrainSampleSpacingPerVolume = 250us;
 
 // Returns what must be copied before the volume's member on the draining `host` can be removed.
 RemainingCopy measure_drain_copy(const VolumeLayout& layout, const HostView& host) {
@@ -155,7 +156,9 @@ void ProgressTracker::sample_next_drain() {
   if (unsampled_hosts_.empty()) return;
   const HostView& host = *unsampled_hosts_.back();
   unsampled_hosts_.pop_back();
-  drain_timer_.start(kDrainSampleSpacing, [this] { sample_next_drain(); });
+  const Duration spacing =
+      kDrainSampleSpacingPerVolume * std::ssize(context_.catalog.get_volumes_on(host.name));
+  drain_timer_.start(std::max(spacing, kMinDrainSampleSpacing), [this] { sample_next_drain(); });
   if (!host.is_draining) return;
   Drain& drain = drains_[host.name];
   drain.meter.add_sample(context_.loop.get_time(), measure_drain(host, {}),
@@ -168,10 +171,15 @@ RemainingCopies ProgressTracker::measure_drain(const HostView& host,
   RemainingCopies remaining;
   for (const auto& [volume, record] : context_.catalog.get_volumes_on(host.name)) {
     const auto found = known.find(volume);
-    remaining[volume] =
-        found != known.end()
-            ? found->second
-            : measure_drain_copy({*record, context_.hosts, /*report=*/nullptr}, host);
+    RemainingCopy& copy = remaining[volume];
+    const auto is_copy_on_host = [&](const proto::Member& member) {
+      return member.role() != proto::ROLE_SPARE && member.host() == host.name;
+    };
+    if (found != known.end()) {
+      copy = found->second;
+    } else if (std::ranges::any_of(record->members(), is_copy_on_host)) {
+      copy = measure_drain_copy({*record, context_.hosts, /*report=*/nullptr}, host);
+    }
   }
   return remaining;
 }

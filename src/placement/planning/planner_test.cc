@@ -62,6 +62,8 @@ struct Inputs {
       if (host.ends_with(":busy")) add_copies(proto::COPY_PURPOSE_LOCALITY, "X", host.substr(0, 1));
       if (host.ends_with(":saturated"))
         add_copies(proto::COPY_PURPOSE_REPAIR, "Y", host.substr(0, 1));
+      if (host.ends_with(":repairing"))
+        add_copies(proto::COPY_PURPOSE_REPAIR, "Y", host.substr(0, 1), 0, /*count=*/1);
       if (host.ends_with(":sending"))
         add_copies(proto::COPY_PURPOSE_LOCALITY, host.substr(0, 1), "Z");
     }
@@ -75,11 +77,11 @@ struct Inputs {
                           }) < kCopyCount);
   }
 
-  // Starts four copies of other volumes.
+  // Starts copies of other volumes.
   void add_copies(proto::CopyPurpose purpose, const std::string& source, const std::string& target,
-                  uint64_t bytes = 0) {
+                  uint64_t bytes = 0, int count = 4) {
     for (const std::string& name : {source, target}) hosts.update_host(name, [](HostView&) {});
-    for (int index = 0; index < 4; ++index) {
+    for (int index = 0; index < count; ++index) {
       admission.set_copies(
           ++last_volume,
           {{purpose, {&hosts.get_host(source)}, &hosts.get_host(target), {StoreId(1), {}, bytes}}});
@@ -234,6 +236,10 @@ const std::vector<Scenario> kScenarios = {
     {"DrainWaitsForBusySource", "A B:sending C:draining D E F", "A B C D? E?", "A", "", "", "other copies"},
     {"OwnersCopyIsNoSource", "A:sending B C:draining D E", "A B C D?", "A", "+D"},
     {"RelocationDoesNotDelayRepair", "A B:sending C:absent D:busy", "A B C D?", "A", "+D"},
+    {"RepairPrefersAnIdleHostToAGuestHostWithARepair", "A B C:absent D E:repairing", "A B C D?", "E", "+D"},
+    {"RepairPrefersAnIdleHostToASpareWithARepair", "A B C:absent D:repairing E", "A B C D?", "A", "+E"},
+    {"RepairSharesAHostIfNoneIsIdle", "A B C:absent D:repairing", "A B C D?", "A", "+D"},
+    {"LocalCopyWaitsForARepairToItsHost", "A B C D:repairing", "A B C D?", "D", "", "", "other copies"},
     {"RepairDoesNotDelayUrgentRepair", "A B:absent C:absent D:saturated E:full F:full", "A B C D? E?", "A", "+D"},
     {"RepairWaitsForUnusedDomain", "A B C:absent D:saturated E=A F=B", "A B C D? F?", "A", "", "", "other copies"},
 

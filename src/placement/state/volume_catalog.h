@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
@@ -19,7 +20,7 @@ using metadata::VersionedVolume;
 // counts in the HostTable current.
 class VolumeCatalog {
  public:
-  using VolumeIndex = std::map<VolumeId, const proto::VolumeRecord*>;
+  using VolumeIndex = absl::btree_map<VolumeId, const proto::VolumeRecord*>;
 
   // `on_change` runs after a record was created, changed or deleted.
   VolumeCatalog(KeyValueStore& store, HostTable& hosts, Callback<void(VolumeId)> on_change,
