@@ -58,8 +58,9 @@ class SimulatedHypervisor final : public cli::PatchEnvironment {
   void migrate_guest(const proto::MigrateVolumeRequest& request, StatusCallback done) {
     auto copy_memory = [this, request, done = std::move(done)](const auto& preparation) mutable {
       if (!preparation.ok()) return done(preparation.status());
-      const auto copy_time = std::chrono::duration_cast<Duration>(kMemoryCopyTime * options_.get_vm_share());
- run_after(copy_time, [this, request, done = std::move(done)]() mutable {
+      const auto copy_time =
+          std::chrono::duration_cast<Duration>(kMemoryCopyTime * options_.get_vm_share());
+      run_after(copy_time, [this, request, done = std::move(done)]() mutable {
         testbed_.get_leader().call_idempotent(
             rpc::kMigrateVolume, request,
             [done = std::move(done)](const auto& response) mutable { done(response.status()); });
