@@ -1,4 +1,5 @@
 #include "base/thread_priority.h"
+#include "base/trace.h"
 
 #include <sched.h>
 #include <sys/resource.h>
@@ -61,6 +62,7 @@ void ElevatedPriority::enforce_budget() {
   const bool was_exhausted = budget_.is_exhausted();
   budget_.record_usage(now - std::exchange(sample_time_, now),
                        processor_time - std::exchange(sampled_processor_time_, processor_time));
+  if (budget_.is_exhausted() != was_exhausted) trace::record_event(trace::kDemotion, !was_exhausted, 0);
   if (budget_.is_exhausted() != was_exhausted)
     try_set_attributes(was_exhausted ? kRealTime : kShortSlice);
 }

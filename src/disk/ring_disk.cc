@@ -1,4 +1,5 @@
 #include "disk/ring_disk.h"
+#include "base/trace.h"
 
 #include <fcntl.h>
 #include <linux/fs.h>
@@ -155,6 +156,7 @@ void RingDisk::dispatch_requests() {
   }
   for (const uint32_t slot_index : queued_slot_indexes_) {
     const OperationType type = slots_[slot_index].type;
+    trace::record_event(trace::kSubmit, static_cast<int>(type) + (may_block_reactor(type, now) ? 8 : 0), slots_[slot_index].size_bytes, reinterpret_cast<uintptr_t>(&slots_[slot_index]));
     may_block_reactor(type, now) ? offload_request(slot_index) : prepare_request(slot_index);
     get_progress(type).record_submission(now);
   }
@@ -275,6 +277,7 @@ void RingDisk::handle_events(uint32_t /*events*/) {
 }
 
 void RingDisk::handle_completion(uint32_t slot_index, int result, Instant now) {
+  trace::record_event(trace::kComplete, 0, 0, reinterpret_cast<uintptr_t>(&slots_[slot_index]));
   get_progress(slots_[slot_index].type).record_completion(now);
   handle_result(slot_index, result);
 }

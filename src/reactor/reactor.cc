@@ -1,4 +1,5 @@
 #include "reactor/reactor.h"
+#include "base/trace.h"
 
 #include <sched.h>
 #include <sys/eventfd.h>
@@ -215,6 +216,7 @@ void Reactor::dispatch_events(Duration timeout) {
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
   const Instant now = get_time();
   stall_detector_.skip_to(now);
+  if (now - 40us > sleep_time) trace::record_event(trace::kSleep, 0, (now - sleep_time).count());
   if (now - kMinSleepDuration > sleep_time) stall_detector_.record_sleep();
   if (!ready_events_.empty() || has_polled_event_) polling_policy_.record_event(now);
   for (const epoll_event& event : ready_events_) {
