@@ -55,7 +55,8 @@ ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attribute
 }
 
 void ElevatedPriority::enforce_budget() {
-  if (!is_real_time_permitted_) return;
+  static const bool kHasBudget = trace::get_setting("BUDGET", 1) != 0;
+  if (!is_real_time_permitted_ || !kHasBudget) return;
   const auto now = std::chrono::steady_clock::now();
   if (now - sample_time_ < kSampleInterval) return;
   const nanoseconds processor_time = get_processor_time();

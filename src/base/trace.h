@@ -27,6 +27,7 @@ struct Event {
 constexpr size_t kEventCount = 4 << 20;
 inline thread_local Event* events = nullptr;
 inline thread_local size_t event_count = 0;
+inline thread_local int64_t guest_request_count = 0;
 inline thread_local FILE* names = nullptr;
 
 inline long get_setting(const char* name, long default_value) {

@@ -171,7 +171,8 @@ ProgressTracker& RingDisk::get_progress(OperationType type) {
 // Requests to a stalled device would also occupy the kernel's workers, which other disks need.
 bool RingDisk::may_block_reactor(OperationType type, Instant now) {
   if (type == OperationType::kDiscard) return true;  // Linux 6.1 has no such ring operation.
-  if (is_in_memory_) return false;
+  static const bool kNeverOffloads = trace::get_setting("INLINE", 0) != 0;
+  if (is_in_memory_ || kNeverOffloads) return false;
   const bool is_write = type == OperationType::kWrite || type == OperationType::kSyncedWrite;
   const ProgressTracker& progress = get_progress(type);
   if (!is_write || is_block_device_) return progress.is_stalled(now);

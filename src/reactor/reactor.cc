@@ -4,10 +4,12 @@
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <ctime>
 #include <iterator>
+#include <thread>
 
 #include "base/buffer.h"
 #include "base/check.h"
@@ -34,12 +36,17 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& o
   if (!epoll.is_open()) return make_errno_status("cannot create an epoll instance");
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup.is_open()) return make_errno_status("cannot create an eventfd");
-  return std::unique_ptr<Reactor>(new Reactor(options, std::move(epoll), std::move(wakeup)));
+  FileDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
+  if (!timer.is_open()) return make_errno_status("cannot create a timerfd");
+  return std::unique_ptr<Reactor>(
+      new Reactor(options, std::move(epoll), std::move(wakeup), std::move(timer)));
 }
 
-Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup)
+Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup,
+                 FileDescriptor timer)
     : epoll_(std::move(epoll)),
       wakeup_(std::move(wakeup)),
+      timer_(std::move(timer)),
       scheduling_mode_(options.scheduling_mode),
       has_workers_(options.has_workers),
       polling_policy_(kPollDuration),
@@ -47,8 +54,9 @@ Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescri
       workers_("reactor-worker", /*max_thread_count=*/2,
                scheduling_mode_ == SchedulingMode::kNormal ? WorkerPool::Priority::kNormal
                                                            : WorkerPool::Priority::kElevated) {
-  // Each write is an edge, so the counter is never read.
-  control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN | EPOLLET, /*target=*/nullptr);
+  // Each write or expiry is an edge, so the counters are never read.
+  for (const int descriptor : {wakeup_.get(), timer_.get()})
+    control_epoll(EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLET, /*target=*/nullptr);
 }
 
 Reactor::~Reactor() { drop_callbacks(); }
@@ -179,6 +187,19 @@ Duration Reactor::prepare_wait() {
     return Duration::zero();
   }
   if (has_queued_callbacks()) return Duration::zero();
+  static const Duration kCycle = 1us * trace::get_setting("PACE", 0);
+  static const Duration kSpin = 1us * trace::get_setting("SPIN", 0);
+  if (now - window_start_time_ > 20ms) {
+    is_pacing_ = kCycle > 0us && std::exchange(trace::guest_request_count, 0) > (now - window_start_time_) / 100us;
+    window_start_time_ = now;
+  }
+  if (is_pacing_) {
+    if (cycle_end_time_ - now > 10us) std::this_thread::sleep_for(cycle_end_time_ - now);
+    cycle_end_time_ = get_time() + kCycle;
+    return Duration::zero();
+  }
+  if (!ready_events_.empty() || has_polled_event_) last_event_time_ = now;
+  if (is_busy && now - last_event_time_ < kSpin) return Duration::zero();
   const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
   return std::clamp(deadline, now, now + kMaxSleepDuration) - now;
 }
@@ -207,8 +228,19 @@ void Reactor::dispatch_events(Duration timeout) {
   if (has_posted_callbacks_) timeout = Duration::zero();
   const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const Instant sleep_time = timeout > Duration::zero() ? get_time() : Instant::max();
+  static const bool kHasTimerfd = trace::get_setting("TIMERFD", 1) != 0;
+  const bool uses_timer = kHasTimerfd && timeout > Duration::zero();
+  if (uses_timer) {
+    const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
+    if (deadline < armed_deadline_ || armed_deadline_ <= sleep_time) {
+      armed_deadline_ = deadline;
+      const Duration time = deadline.time_since_epoch();
+      const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+      REMORA_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+    }
+  }
   const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(),
-                                       static_cast<int>(event_storage_.size()), &timeout_spec,
+                                       static_cast<int>(event_storage_.size()), uses_timer ? nullptr : &timeout_spec,
                                        /*sigmask=*/nullptr);
   if (event_count < 0) REMORA_CHECK_EQ(errno, EINTR);
   if (may_sleep) may_sleep_ = false;

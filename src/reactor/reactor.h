@@ -95,7 +95,8 @@ class Reactor final : public IoLoop {
   PendingCallbacks extract_callbacks(const BusyAccount& account);
   void insert_callbacks(PendingCallbacks callbacks);
 
-  Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup);
+  Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup,
+          FileDescriptor timer);
 
   void run_iteration();
   // Returns how long the next wait may block. Yields the core if the reactor is polling.
@@ -114,6 +115,10 @@ class Reactor final : public IoLoop {
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
+  FileDescriptor timer_;
+  Instant armed_deadline_ = Instant::max();
+  Instant window_start_time_, cycle_end_time_, last_event_time_;
+  bool is_pacing_ = false;
   const SchedulingMode scheduling_mode_;
   const bool has_workers_;
   PollingPolicy polling_policy_;
