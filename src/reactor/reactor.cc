@@ -190,13 +190,29 @@ Duration Reactor::prepare_wait() {
   static const Duration kCycle = 1us * trace::get_setting("PACE", 0);
   static const Duration kSpin = 1us * trace::get_setting("SPIN", 0);
   if (now - window_start_time_ > 20ms) {
-    is_pacing_ = kCycle > 0us && std::exchange(trace::guest_request_count, 0) > (now - window_start_time_) / 100us;
+    has_guests_ = std::exchange(trace::guest_request_count, 0) > (now - window_start_time_) / 200us;
+    is_pacing_ = kCycle > 0us && has_guests_;
     window_start_time_ = now;
   }
   if (is_pacing_) {
     if (cycle_end_time_ - now > 10us) std::this_thread::sleep_for(cycle_end_time_ - now);
     cycle_end_time_ = get_time() + kCycle;
     return Duration::zero();
+  }
+  static const long kUtil = trace::get_setting("UTIL", 0);
+  static const long kStoreUtil = trace::get_setting("SUTIL", 80);
+  static const Duration kCredit = 1us * trace::get_setting("CREDIT", 100);
+  static const Duration kMinPause = 1us * trace::get_setting("MINP", 40);
+  static const Duration kMaxPause = 1us * trace::get_setting("MAXP", 150);
+  if (kUtil > 0 && scheduling_mode_ == SchedulingMode::kSharedCore) {
+    const Duration busy = get_busy_duration() - std::exchange(paced_busy_, get_busy_duration());
+    const Duration elapsed = std::min<Duration>(now - std::exchange(cycle_end_time_, now), 1s);
+    debt_ = std::clamp<Duration>(debt_ + busy * 100 / (has_guests_ ? kUtil : kStoreUtil) - elapsed, -kCredit, kMaxPause);
+    if (debt_ >= kMinPause) {
+      std::this_thread::sleep_for(debt_);
+      trace::record_event(trace::kSleep, 0, (get_time() - now).count());
+      return Duration::zero();
+    }
   }
   if (!ready_events_.empty() || has_polled_event_) last_event_time_ = now;
   if (is_busy && now - last_event_time_ < kSpin) return Duration::zero();

@@ -118,7 +118,8 @@ class Reactor final : public IoLoop {
   FileDescriptor timer_;
   Instant armed_deadline_ = Instant::max();
   Instant window_start_time_, cycle_end_time_, last_event_time_;
-  bool is_pacing_ = false;
+  bool is_pacing_ = false, has_guests_ = false;
+  Duration paced_busy_{}, debt_{};
   const SchedulingMode scheduling_mode_;
   const bool has_workers_;
   PollingPolicy polling_policy_;
