@@ -68,8 +68,8 @@ void IoThread::call(absl::FunctionRef<void()> function) {
 void IoThread::run() {
   // The default slack of 50 us would delay every arrival for which the thread sleeps.
   prctl(PR_SET_TIMERSLACK, 1);
-  // bench/real finds the thread by this name, and gives it a core.
-  if (is_polling_) prctl(PR_SET_NAME, "guest-polling");
+  // bench/real finds the thread by its name, and gives it a core or a priority.
+  prctl(PR_SET_NAME, is_polling_ ? "guest-polling" : "guest-sleeping");
   while (!is_stopping_) {
     const Clock::time_point now = Clock::now();
     for (Guest* guest : guests_) guest->send_due_requests(now);

@@ -64,6 +64,13 @@ def divide_cores(cores: Sequence[int], reserved_count: int) -> CoreLayout:
                       [take_cores(reserved_count) for _ in range(HOST_COUNT)], remaining)
 
 
+def set_real_time_priority(pid: int, thread_name: str) -> None:
+    for task_directory in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (task_directory / "comm").read_text().strip() == thread_name:
+                os.sched_setscheduler(int(task_directory.name), os.SCHED_RR, os.sched_param(1))
+
+
 @dataclasses.dataclass
 class ThreadPinner:
     """Gives the threads of a process that `named_cores` lists one core each."""

@@ -13,7 +13,7 @@ from bench.real import aging
 from bench.real.busy_guests import start_busy_guests
 from bench.real.cluster import RigCluster, update_configuration
 from bench.real.conditions import Check, check_map_misses, check_timed_steps, take_snapshot
-from bench.real.cores import CoreLayout, ThreadPinner, make_pinned_command
+from bench.real.cores import CoreLayout, ThreadPinner, make_pinned_command, set_real_time_priority
 from bench.real.figures import compute_role_thread_rates, make_drain_figures
 from bench.real.floors import run_probe
 from bench.real.generator import Generator
@@ -102,6 +102,8 @@ class RigDrain:
         first_core, *other_cores = self.layout.generator
         ThreadPinner(generator.process.pid, {"guest-polling": first_core} if other_cores else {},
                      other_cores or [first_core]).pin_new_threads()
+        # The neighbours' requests must not wait for the CLI commands that share their cores.
+        set_real_time_priority(generator.process.pid, "guest-sleeping")
         guest_pids = start_busy_guests(
             self.layout.shared if "busy" in self.shape.conditions else [])
         host_pids = cluster.get_host_pids()
