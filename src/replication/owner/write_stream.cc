@@ -145,6 +145,8 @@ void WriteStream::send_records(MemberLink& link) {
   if (link.is_standby() || session.next_sequence < first_sequence_) {
     session.next_sequence = std::max(session.next_sequence, commit_point_ + 1);
   }
+  static const bool kHoldsRecords = trace::get_setting("HOLD", 0) != 0;
+  if (kHoldsRecords && session.unanswered_count > 0 && get_last_sequence() < session.next_sequence + 15) return;
   while (session.next_sequence <= get_last_sequence() &&
          session.unanswered_count < kMaxUnansweredCount &&
          session.unanswered_bytes < kMaxUnansweredBytes) {
