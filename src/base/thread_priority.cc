@@ -1,5 +1,4 @@
 #include "base/thread_priority.h"
-#include "base/trace.h"
 
 #include <sched.h>
 #include <sys/resource.h>
@@ -55,15 +54,13 @@ ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attribute
 }
 
 void ElevatedPriority::enforce_budget() {
-  static const bool kHasBudget = trace::get_setting("BUDGET", 1) != 0;
-  if (!is_real_time_permitted_ || !kHasBudget) return;
+  if (!is_real_time_permitted_) return;
   const auto now = std::chrono::steady_clock::now();
   if (now - sample_time_ < kSampleInterval) return;
   const nanoseconds processor_time = get_processor_time();
   const bool was_exhausted = budget_.is_exhausted();
   budget_.record_usage(now - std::exchange(sample_time_, now),
                        processor_time - std::exchange(sampled_processor_time_, processor_time));
-  if (budget_.is_exhausted() != was_exhausted) trace::record_event(trace::kDemotion, !was_exhausted, 0);
   if (budget_.is_exhausted() != was_exhausted)
     try_set_attributes(was_exhausted ? kRealTime : kShortSlice);
 }

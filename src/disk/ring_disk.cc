@@ -1,5 +1,4 @@
 #include "disk/ring_disk.h"
-#include "base/trace.h"
 
 #include <fcntl.h>
 #include <linux/fs.h>
@@ -156,7 +155,6 @@ void RingDisk::dispatch_requests() {
   }
   for (const uint32_t slot_index : queued_slot_indexes_) {
     const OperationType type = slots_[slot_index].type;
-    trace::record_event(trace::kSubmit, static_cast<int>(type) + (may_block_reactor(type, now) ? 8 : 0), slots_[slot_index].size_bytes, reinterpret_cast<uintptr_t>(&slots_[slot_index]));
     may_block_reactor(type, now) ? offload_request(slot_index) : prepare_request(slot_index);
     get_progress(type).record_submission(now);
   }
@@ -171,8 +169,7 @@ ProgressTracker& RingDisk::get_progress(OperationType type) {
 // Requests to a stalled device would also occupy the kernel's workers, which other disks need.
 bool RingDisk::may_block_reactor(OperationType type, Instant now) {
   if (type == OperationType::kDiscard) return true;  // Linux 6.1 has no such ring operation.
-  static const bool kNeverOffloads = trace::get_setting("INLINE", 0) != 0;
-  if (is_in_memory_ || kNeverOffloads) return false;
+  if (is_in_memory_) return false;
   const bool is_write = type == OperationType::kWrite || type == OperationType::kSyncedWrite;
   const ProgressTracker& progress = get_progress(type);
   if (!is_write || is_block_device_) return progress.is_stalled(now);
@@ -278,7 +275,6 @@ void RingDisk::handle_events(uint32_t /*events*/) {
 }
 
 void RingDisk::handle_completion(uint32_t slot_index, int result, Instant now) {
-  trace::record_event(trace::kComplete, 0, 0, reinterpret_cast<uintptr_t>(&slots_[slot_index]));
   get_progress(slots_[slot_index].type).record_completion(now);
   handle_result(slot_index, result);
 }

@@ -1,7 +1,6 @@
 #include "node/metered_device.h"
 
 #include <algorithm>
-#include "base/trace.h"
 
 namespace remora {
 
@@ -28,7 +27,6 @@ void MeteredDevice::write_with_progress(TrackedWrite request, Completion done) {
 void MeteredDevice::count_request(Sampler& sampler, uint64_t size_bytes, Completion& done) {
   sampler.counters.byte_count += size_bytes;
   ++pending_counts_[period_index_];
-  ++trace::guest_request_count;
   const auto slot = pending_requests_.insert({std::move(done), period_index_});
   if (++sampler.counters.request_count != sampler.next_timed_count) {
     done = [this, slot](IoError error) { finish_request(slot, error); };

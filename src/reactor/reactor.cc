@@ -1,15 +1,12 @@
 #include "reactor/reactor.h"
-#include "base/trace.h"
 
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
-#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <ctime>
 #include <iterator>
-#include <thread>
 
 #include "base/buffer.h"
 #include "base/check.h"
@@ -36,17 +33,12 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& o
   if (!epoll.is_open()) return make_errno_status("cannot create an epoll instance");
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup.is_open()) return make_errno_status("cannot create an eventfd");
-  FileDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
-  if (!timer.is_open()) return make_errno_status("cannot create a timerfd");
-  return std::unique_ptr<Reactor>(
-      new Reactor(options, std::move(epoll), std::move(wakeup), std::move(timer)));
+  return std::unique_ptr<Reactor>(new Reactor(options, std::move(epoll), std::move(wakeup)));
 }
 
-Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup,
-                 FileDescriptor timer)
+Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup)
     : epoll_(std::move(epoll)),
       wakeup_(std::move(wakeup)),
-      timer_(std::move(timer)),
       scheduling_mode_(options.scheduling_mode),
       has_workers_(options.has_workers),
       polling_policy_(kPollDuration),
@@ -54,9 +46,8 @@ Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescri
       workers_("reactor-worker", /*max_thread_count=*/2,
                scheduling_mode_ == SchedulingMode::kNormal ? WorkerPool::Priority::kNormal
                                                            : WorkerPool::Priority::kElevated) {
-  // Each write or expiry is an edge, so the counters are never read.
-  for (const int descriptor : {wakeup_.get(), timer_.get()})
-    control_epoll(EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLET, /*target=*/nullptr);
+  // Each write is an edge, so the counter is never read.
+  control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN | EPOLLET, /*target=*/nullptr);
 }
 
 Reactor::~Reactor() { drop_callbacks(); }
@@ -187,35 +178,6 @@ Duration Reactor::prepare_wait() {
     return Duration::zero();
   }
   if (has_queued_callbacks()) return Duration::zero();
-  static const Duration kCycle = 1us * trace::get_setting("PACE", 0);
-  static const Duration kSpin = 1us * trace::get_setting("SPIN", 0);
-  if (now - window_start_time_ > 20ms) {
-    has_guests_ = std::exchange(trace::guest_request_count, 0) > (now - window_start_time_) / 200us;
-    is_pacing_ = kCycle > 0us && has_guests_;
-    window_start_time_ = now;
-  }
-  if (is_pacing_) {
-    if (cycle_end_time_ - now > 10us) std::this_thread::sleep_for(cycle_end_time_ - now);
-    cycle_end_time_ = get_time() + kCycle;
-    return Duration::zero();
-  }
-  static const long kUtil = trace::get_setting("UTIL", 0);
-  static const long kStoreUtil = trace::get_setting("SUTIL", 80);
-  static const Duration kCredit = 1us * trace::get_setting("CREDIT", 100);
-  static const Duration kMinPause = 1us * trace::get_setting("MINP", 40);
-  static const Duration kMaxPause = 1us * trace::get_setting("MAXP", 150);
-  if (kUtil > 0 && scheduling_mode_ == SchedulingMode::kSharedCore) {
-    const Duration busy = get_busy_duration() - std::exchange(paced_busy_, get_busy_duration());
-    const Duration elapsed = std::min<Duration>(now - std::exchange(cycle_end_time_, now), 1s);
-    debt_ = std::clamp<Duration>(debt_ + busy * 100 / (has_guests_ ? kUtil : kStoreUtil) - elapsed, -kCredit, kMaxPause);
-    if (debt_ >= kMinPause) {
-      std::this_thread::sleep_for(debt_);
-      trace::record_event(trace::kSleep, 0, (get_time() - now).count());
-      return Duration::zero();
-    }
-  }
-  if (!ready_events_.empty() || has_polled_event_) last_event_time_ = now;
-  if (is_busy && now - last_event_time_ < kSpin) return Duration::zero();
   const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
   return std::clamp(deadline, now, now + kMaxSleepDuration) - now;
 }
@@ -244,19 +206,8 @@ void Reactor::dispatch_events(Duration timeout) {
   if (has_posted_callbacks_) timeout = Duration::zero();
   const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const Instant sleep_time = timeout > Duration::zero() ? get_time() : Instant::max();
-  static const bool kHasTimerfd = trace::get_setting("TIMERFD", 1) != 0;
-  const bool uses_timer = kHasTimerfd && timeout > Duration::zero();
-  if (uses_timer) {
-    const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
-    if (deadline < armed_deadline_ || armed_deadline_ <= sleep_time) {
-      armed_deadline_ = deadline;
-      const Duration time = deadline.time_since_epoch();
-      const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
-      REMORA_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
-    }
-  }
   const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(),
-                                       static_cast<int>(event_storage_.size()), uses_timer ? nullptr : &timeout_spec,
+                                       static_cast<int>(event_storage_.size()), &timeout_spec,
                                        /*sigmask=*/nullptr);
   if (event_count < 0) REMORA_CHECK_EQ(errno, EINTR);
   if (may_sleep) may_sleep_ = false;
@@ -264,7 +215,6 @@ void Reactor::dispatch_events(Duration timeout) {
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
   const Instant now = get_time();
   stall_detector_.skip_to(now);
-  if (now - 40us > sleep_time) trace::record_event(trace::kSleep, 0, (now - sleep_time).count());
   if (now - kMinSleepDuration > sleep_time) stall_detector_.record_sleep();
   if (!ready_events_.empty() || has_polled_event_) polling_policy_.record_event(now);
   for (const epoll_event& event : ready_events_) {

@@ -95,8 +95,7 @@ class Reactor final : public IoLoop {
   PendingCallbacks extract_callbacks(const BusyAccount& account);
   void insert_callbacks(PendingCallbacks callbacks);
 
-  Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup,
-          FileDescriptor timer);
+  Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup);
 
   void run_iteration();
   // Returns how long the next wait may block. Yields the core if the reactor is polling.
@@ -115,11 +114,6 @@ class Reactor final : public IoLoop {
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
-  FileDescriptor timer_;
-  Instant armed_deadline_ = Instant::max();
-  Instant window_start_time_, cycle_end_time_, last_event_time_;
-  bool is_pacing_ = false, has_guests_ = false;
-  Duration paced_busy_{}, debt_{};
   const SchedulingMode scheduling_mode_;
   const bool has_workers_;
   PollingPolicy polling_policy_;

@@ -1,5 +1,4 @@
 #include "replication/owner/write_stream.h"
-#include "base/trace.h"
 
 #include <bit>
 #include <functional>
@@ -76,7 +75,6 @@ void WriteStream::append(const RecordDescriptor& record, Buffer data) {
   REMORA_CHECK_EQ(record.header.sequence, get_last_sequence() + 1);
   const uint32_t cost_bytes = get_cost_bytes(record.header);
   share_.record_start(FairShare::Direction::kWrite, uncommitted_bytes_, cost_bytes);
-  if (trace::events) trace::record_event(trace::kAppend, 0, record.header.sequence.value(), (*links_.begin())->address.volume_id.value());
   entry_bytes_ += data.size();
   uncommitted_bytes_ += cost_bytes;
   entries_.push_back({record, std::move(data), loop_.get_time()});
@@ -145,8 +143,6 @@ void WriteStream::send_records(MemberLink& link) {
   if (link.is_standby() || session.next_sequence < first_sequence_) {
     session.next_sequence = std::max(session.next_sequence, commit_point_ + 1);
   }
-  static const bool kHoldsRecords = trace::get_setting("HOLD", 0) != 0;
-  if (kHoldsRecords && session.unanswered_count > 0 && get_last_sequence() < session.next_sequence + 15) return;
   while (session.next_sequence <= get_last_sequence() &&
          session.unanswered_count < kMaxUnansweredCount &&
          session.unanswered_bytes < kMaxUnansweredBytes) {
@@ -211,7 +207,6 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
   link.is_nearly_full = reply->is_nearly_full != 0;
   if (reply->is_shared != 0) share_.record_sharing();
   const Sequence last = batch.first_sequence + (batch.record_count - 1);
-  trace::record_event(trace::kAck, link.address.store_id.value(), last.value(), link.address.volume_id.value());
   REMORA_CHECK_LE(last, get_last_sequence());
   link.session.acknowledged_sequence = std::max(link.session.acknowledged_sequence, last);
   for (Sequence sequence = std::max(batch.first_sequence, commit_point_ + 1); sequence <= last;
@@ -234,7 +229,6 @@ void WriteStream::advance_commit_point() {
   REMORA_CHECK_EQ(uncommitted_bytes_ == 0, commit_point_ == get_last_sequence());
   discard_entries();
   if (!issue_time) return;
-  if (trace::events) trace::record_event(trace::kCommit, 0, commit_point_.value(), (*links_.begin())->address.volume_id.value());
   const Instant now = loop_.get_time();
   commit_time_ = now;
   const Duration latency = std::min(now - *issue_time, kMaxHedgeDelay);
