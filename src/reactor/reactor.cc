@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <ctime>
@@ -16,7 +17,6 @@
 namespace remora {
 namespace {
 
-constexpr Duration kMaxSleepDuration = 1h;
 constexpr Duration kPollDuration = 500us;
 // Huge pages are worth their memory only to a reactor whose events have been frequent for this
 // long.
@@ -33,12 +33,17 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& o
   if (!epoll.is_open()) return make_errno_status("cannot create an epoll instance");
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup.is_open()) return make_errno_status("cannot create an eventfd");
-  return std::unique_ptr<Reactor>(new Reactor(options, std::move(epoll), std::move(wakeup)));
+  FileDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
+  if (!timer.is_open()) return make_errno_status("cannot create a timerfd");
+  return std::unique_ptr<Reactor>(
+      new Reactor(options, std::move(epoll), std::move(wakeup), std::move(timer)));
 }
 
-Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup)
+Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup,
+                 FileDescriptor timer)
     : epoll_(std::move(epoll)),
       wakeup_(std::move(wakeup)),
+      timer_(std::move(timer)),
       scheduling_mode_(options.scheduling_mode),
       has_workers_(options.has_workers),
       polling_policy_(kPollDuration),
@@ -46,8 +51,9 @@ Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescri
       workers_("reactor-worker", /*max_thread_count=*/2,
                scheduling_mode_ == SchedulingMode::kNormal ? WorkerPool::Priority::kNormal
                                                            : WorkerPool::Priority::kElevated) {
-  // Each write is an edge, so the counter is never read.
-  control_epoll(EPOLL_CTL_ADD, wakeup_.get(), EPOLLIN | EPOLLET, /*target=*/nullptr);
+  // Each write or expiry is an edge, so the counters are never read.
+  for (const int descriptor : {wakeup_.get(), timer_.get()})
+    control_epoll(EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLET, /*target=*/nullptr);
 }
 
 Reactor::~Reactor() { drop_callbacks(); }
@@ -155,10 +161,10 @@ void Reactor::run_on_worker(Callback<void()> task, Callback<void()> done) {
 
 void Reactor::run_iteration() {
   ++iteration_count_;
-  const Duration timeout = prepare_wait();
+  const bool may_sleep = prepare_wait();
   if (!pollers_.empty()) stall_detector_.skip_to(get_time());
-  has_polled_event_ = run_pollers(/*is_before_sleep=*/timeout > Duration::zero());
-  dispatch_events(has_polled_event_ || has_queued_callbacks() ? Duration::zero() : timeout);
+  has_polled_event_ = run_pollers(/*is_before_sleep=*/may_sleep);
+  dispatch_events(may_sleep && !has_polled_event_ && !has_queued_callbacks());
   const Instant now = get_time();
   while (Callback<void()> callback = timers_.pop_expired(now)) run_callback(std::move(callback));
   while (!deferred_.empty()) run_callbacks(deferred_);
@@ -166,7 +172,7 @@ void Reactor::run_iteration() {
   stall_detector_.finish_iteration();
 }
 
-Duration Reactor::prepare_wait() {
+bool Reactor::prepare_wait() {
   const Instant now = get_time();
   const bool is_busy =
       scheduling_mode_ != SchedulingMode::kNormal && polling_policy_.should_poll(now);
@@ -175,11 +181,21 @@ Duration Reactor::prepare_wait() {
   if (is_busy && scheduling_mode_ == SchedulingMode::kReservedCore) {
     // An iteration that handled events is followed by a check for more, without a yield.
     if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
-    return Duration::zero();
+    return false;
   }
-  if (has_queued_callbacks()) return Duration::zero();
+  return !has_queued_callbacks() && timers_.get_next_deadline().value_or(Instant::max()) > now;
+}
+
+// A timeout of epoll_wait() would program the core's hardware timer twice for each sleep.
+void Reactor::arm_timer(Instant now) {
   const Instant deadline = timers_.get_next_deadline().value_or(Instant::max());
-  return std::clamp(deadline, now, now + kMaxSleepDuration) - now;
+  // For a busy reactor, a needless wake-up is cheaper than a system call for each cancelled timer.
+  const bool is_armed = now < armed_deadline_ && armed_deadline_ <= deadline;
+  if (is_armed && (armed_deadline_ == deadline || polling_policy_.should_poll(now))) return;
+  armed_deadline_ = deadline;
+  const Duration time = std::max(deadline, now).time_since_epoch();
+  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  REMORA_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
 }
 
 bool Reactor::run_pollers(bool is_before_sleep) {
@@ -199,16 +215,14 @@ bool Reactor::run_pollers(bool is_before_sleep) {
   return has_event;
 }
 
-void Reactor::dispatch_events(Duration timeout) {
+void Reactor::dispatch_events(bool may_sleep) {
   // Either this thread sees a posted callback, or the poster sees that it must wake this thread.
-  const bool may_sleep = timeout > Duration::zero();
   if (may_sleep) may_sleep_ = true;
-  if (has_posted_callbacks_) timeout = Duration::zero();
-  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  const Instant sleep_time = timeout > Duration::zero() ? get_time() : Instant::max();
-  const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(),
-                                       static_cast<int>(event_storage_.size()), &timeout_spec,
-                                       /*sigmask=*/nullptr);
+  const bool is_sleeping = may_sleep && !has_posted_callbacks_;
+  const Instant sleep_time = is_sleeping ? get_time() : Instant::max();
+  if (is_sleeping) arm_timer(sleep_time);
+  const int event_count = epoll_wait(epoll_.get(), event_storage_.data(),
+                                     static_cast<int>(event_storage_.size()), is_sleeping ? -1 : 0);
   if (event_count < 0) REMORA_CHECK_EQ(errno, EINTR);
   if (may_sleep) may_sleep_ = false;
   has_polled_event_ |= collect_posted_callbacks();

@@ -95,14 +95,17 @@ class Reactor final : public IoLoop {
   PendingCallbacks extract_callbacks(const BusyAccount& account);
   void insert_callbacks(PendingCallbacks callbacks);
 
-  Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup);
+  Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup,
+          FileDescriptor timer);
 
   void run_iteration();
-  // Returns how long the next wait may block. Yields the core if the reactor is polling.
-  Duration prepare_wait();
+  // Returns whether the next wait may block. Yields the core if the reactor is polling.
+  bool prepare_wait();
+  // Makes `timer_` expire no later than the first of `timers_`.
+  void arm_timer(Instant now);
   // Returns whether a poller found an event.
   bool run_pollers(bool is_before_sleep);
-  void dispatch_events(Duration timeout);
+  void dispatch_events(bool may_sleep);
   // Returns whether there were any.
   bool collect_posted_callbacks();
   // Runs the callbacks that `queue` holds now; those that they add stay queued.
@@ -114,6 +117,8 @@ class Reactor final : public IoLoop {
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
+  FileDescriptor timer_;
+  Instant armed_deadline_ = Instant::max();  // Of `timer_`.
   const SchedulingMode scheduling_mode_;
   const bool has_workers_;
   PollingPolicy polling_policy_;

@@ -71,6 +71,10 @@ void ReadRouter::finish_read(Slot slot, IoError error, Bytes result) {
   ++generations_[slot];
   REMORA_CHECK_LE(get_cost_bytes(read.query), started_bytes_);
   started_bytes_ -= get_cost_bytes(read.query);
+  if (started_bytes_ == 0) {
+    hedge_timer_.cancel();
+    while (!hedge_candidates_.empty()) hedge_candidates_.pop_front();
+  }
   start_reads();
   read.done(error, result);
 }

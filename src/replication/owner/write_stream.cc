@@ -229,6 +229,10 @@ void WriteStream::advance_commit_point() {
   REMORA_CHECK_EQ(uncommitted_bytes_ == 0, commit_point_ == get_last_sequence());
   discard_entries();
   if (!issue_time) return;
+  if (commit_point_ == get_last_sequence() && late_members_ == 0) {
+    hedge_timer_.cancel();
+    are_most_slow_ = false;
+  }
   const Instant now = loop_.get_time();
   commit_time_ = now;
   const Duration latency = std::min(now - *issue_time, kMaxHedgeDelay);
