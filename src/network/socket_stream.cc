@@ -145,8 +145,12 @@ void SocketStream::handle_events(uint32_t events) {
   }
   if (is_input_paused_) {
     update_watched_events(/*should_watch_input=*/false);
-  } else if ((events & EPOLLIN) != 0) {
+  } else if ((events & EPOLLIN) != 0 && decrypter_) {
     receive_input();
+  } else if ((events & EPOLLIN) != 0) {
+    reactor_->schedule_flush(IoLoop::FlushPhase::kGuestInput, lifetime_.guard([this] {
+      if (!is_input_paused_ && socket_.is_open()) receive_input();
+    }));
   }
 }
 

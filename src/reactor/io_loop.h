@@ -10,8 +10,9 @@ namespace remora {
 class IoLoop : public EventLoop {
  public:
   // Short messages go first because a remote commit takes longer than the local one. Disk requests
-  // do not wait for the encryption of bulk output.
-  enum class FlushPhase : uint8_t { kShortOutput, kDiskSubmission, kBulkOutput };
+  // do not wait for the encryption of bulk output. Guests' new requests come last, so that replies
+  // do not wait for them; the other phases then run again.
+  enum class FlushPhase : uint8_t { kShortOutput, kDiskSubmission, kBulkOutput, kGuestInput };
 
   class DescriptorHandler {
    public:

@@ -167,9 +167,15 @@ void Reactor::run_iteration() {
   dispatch_events(may_sleep && !has_polled_event_ && !has_queued_callbacks());
   const Instant now = get_time();
   while (Callback<void()> callback = timers_.pop_expired(now)) run_callback(std::move(callback));
+  const bool has_guest_input = !flushes_[static_cast<size_t>(FlushPhase::kGuestInput)].empty();
+  run_queued_callbacks();
+  if (has_guest_input) run_queued_callbacks();
+  stall_detector_.finish_iteration();
+}
+
+void Reactor::run_queued_callbacks() {
   while (!deferred_.empty()) run_callbacks(deferred_);
   for (CallbackQueue& phase : flushes_) run_callbacks(phase);
-  stall_detector_.finish_iteration();
 }
 
 bool Reactor::prepare_wait() {

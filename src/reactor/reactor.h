@@ -85,7 +85,7 @@ class Reactor final : public IoLoop {
   using CallbackQueue = std::vector<QueuedCallback>;
   struct PendingCallbacks {
     CallbackQueue deferred;
-    std::array<CallbackQueue, 3> flushes;
+    std::array<CallbackQueue, 4> flushes;
   };
 
   // Returns the one whose run() the calling thread is in, or null.
@@ -99,6 +99,7 @@ class Reactor final : public IoLoop {
           FileDescriptor timer);
 
   void run_iteration();
+  void run_queued_callbacks();
   // Returns whether the next wait may block. Yields the core if the reactor is polling.
   bool prepare_wait();
   // Makes `timer_` expire no later than the first of `timers_`.
@@ -131,7 +132,7 @@ class Reactor final : public IoLoop {
   bool has_polled_event_ = false;        // In the last iteration.
   TimerQueue timers_;
   CallbackQueue deferred_;
-  std::array<CallbackQueue, 3> flushes_;  // Indexed by FlushPhase.
+  std::array<CallbackQueue, 4> flushes_;  // Indexed by FlushPhase.
   CallbackQueue running_;
 
   std::atomic<bool> is_stop_requested_ = false;
