@@ -25,6 +25,8 @@ class ElevatedPriority {
   ~ElevatedPriority() { reset_thread_priority(); }
 
   bool is_real_time_permitted() const { return is_real_time_permitted_; }
+  // True while the thread must use less CPU time to keep its priority.
+  bool is_budget_low() const { return budget_.is_low(); }
   // The thread calls this after each unit of work. Usually it only reads the clock.
   void enforce_budget();
 

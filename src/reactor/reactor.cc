@@ -8,10 +8,10 @@
 #include <algorithm>
 #include <ctime>
 #include <iterator>
+#include <thread>
 
 #include "base/buffer.h"
 #include "base/check.h"
-#include "base/thread_priority.h"
 #include "os/system_error.h"
 
 namespace remora {
@@ -23,6 +23,9 @@ constexpr Duration kPollDuration = 500us;
 constexpr Duration kHugePageBusyDuration = 100ms;
 // A shorter wait for events has found one without sleeping.
 constexpr Duration kMinSleepDuration = 3us;
+// See keep_priority(). The interval counts the durations of handlers.
+constexpr Duration kPauseDuration = 50us;
+constexpr Duration kPauseInterval = 100us;
 
 constinit thread_local const Reactor* running_reactor = nullptr;
 
@@ -71,16 +74,28 @@ bool Reactor::drop_callbacks() {
 }
 
 void Reactor::run() {
-  std::optional<ElevatedPriority> priority;
-  if (scheduling_mode_ == SchedulingMode::kSharedCore) priority.emplace();
+  if (scheduling_mode_ == SchedulingMode::kSharedCore) priority_.emplace();
   stall_detector_.start_run();
   const Reactor* const outer_reactor = std::exchange(running_reactor, this);
   while (!is_stop_requested_.load(std::memory_order_acquire)) {
     run_iteration();
-    if (priority) priority->enforce_budget();
+    if (priority_) keep_priority();
   }
+  priority_.reset();
   running_reactor = outer_reactor;
   is_stop_requested_ = false;
+}
+
+// A thread that handles each event at once forms small batches, so it is nearly always busy at any
+// high rate. Pauses enlarge the batches, and delay requests less than a guest's time slice would.
+void Reactor::keep_priority() {
+  priority_->enforce_budget();
+  if (!priority_->is_budget_low()) {
+    pause_busy_duration_ = get_busy_duration();
+  } else if (get_busy_duration() - pause_busy_duration_ >= kPauseInterval) {
+    pause_busy_duration_ = get_busy_duration();
+    std::this_thread::sleep_for(kPauseDuration);
+  }
 }
 
 const Reactor* Reactor::get_running_reactor() { return running_reactor; }

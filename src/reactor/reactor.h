@@ -7,9 +7,11 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "base/thread_priority.h"
 #include "base/worker_pool.h"
 #include "os/file_descriptor.h"
 #include "reactor/io_loop.h"
@@ -98,6 +100,7 @@ class Reactor final : public IoLoop {
   Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup,
           FileDescriptor timer);
 
+  void keep_priority();
   void run_iteration();
   void run_queued_callbacks();
   // Returns whether the next wait may block. Yields the core if the reactor is polling.
@@ -122,6 +125,8 @@ class Reactor final : public IoLoop {
   Instant armed_deadline_ = Instant::max();  // Of `timer_`.
   const SchedulingMode scheduling_mode_;
   const bool has_workers_;
+  std::optional<ElevatedPriority> priority_;  // During run().
+  Duration pause_busy_duration_{};            // get_busy_duration() when the pause interval began.
   PollingPolicy polling_policy_;
   StallDetector stall_detector_;
   uint64_t iteration_count_ = 0;
