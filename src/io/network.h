@@ -73,6 +73,8 @@ class Stream {
   // its last `unconsumed_bytes`.
   virtual void take_attached_buffers(size_t /*unconsumed_bytes*/,
                                      std::vector<Buffer>& /*buffers*/) {}
+  // While output is held, writes start no flush. A stream without system calls may ignore this.
+  virtual void hold_output(bool /*is_held*/) {}
   // Marks the packets that a TCP stream sends. `dscp` is 0 to 63.
   virtual void set_dscp(int /*dscp*/) {}
   virtual size_t get_queued_bytes() const = 0;

@@ -74,6 +74,11 @@ void SocketStream::write_buffer(const Buffer& buffer) {
   }
 }
 
+void SocketStream::hold_output(bool is_held) {
+  is_output_held_ = is_held;
+  if (get_queued_bytes() > 0) prepare_output();
+}
+
 void SocketStream::set_dscp(int dscp) {
   dscp_ = dscp;
   if (socket_.is_open()) set_socket_dscp(socket_, dscp);
@@ -213,7 +218,8 @@ void SocketStream::deliver_input() {
 }
 
 OutputQueue& SocketStream::prepare_output() {
-  if (output_state_ == OutputState::kIdle) schedule_flush(IoLoop::FlushPhase::kShortOutput);
+  if (output_state_ == OutputState::kIdle && !is_output_held_)
+    schedule_flush(IoLoop::FlushPhase::kShortOutput);
   return output_.get_queue();
 }
 

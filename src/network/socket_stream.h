@@ -43,6 +43,7 @@ class SocketStream final : public Stream, private IoLoop::DescriptorHandler {
   void start(StreamHandler& handler) override;
   void write(Bytes bytes) override;
   void write_buffer(const Buffer& buffer) override;
+  void hold_output(bool is_held) override;
   void set_dscp(int dscp) override;
   size_t get_queued_bytes() const override;
   bool prepare_reset() override;
@@ -106,6 +107,7 @@ class SocketStream final : public Stream, private IoLoop::DescriptorHandler {
   bool is_delivery_scheduled_ = false;
 
   SocketOutput output_;
+  bool is_output_held_ = false;
   OutputState output_state_ = OutputState::kBlocked;
 
   Lifetime lifetime_;  // Reset when the stream closes.

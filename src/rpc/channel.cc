@@ -40,7 +40,8 @@ class Channel::Connection final : public StreamHandler,
       : loop_(loop),
         peer_name_(std::move(peer_name)),
         open_stream_(std::move(open_stream)),
-        failure_timer_(loop) {}
+        failure_timer_(loop),
+        hold_timer_(loop) {}
 
   void connect() {
     // Without a stream, pending calls were never sent, and must fail before another is sent.
@@ -60,8 +61,7 @@ class Channel::Connection final : public StreamHandler,
     } else {
       if (timeout != kNoTimeout)
         call.timer_id = start_timeout(call.request_id, timeout, method.tolerates_queueing);
-      if (stream_)
-        write_frame(*stream_, {FrameKind::kRequest, method.id, call.request_id, request});
+      if (stream_) write_request({FrameKind::kRequest, method.id, call.request_id, request});
     }
     calls_.emplace(last_request_id_, std::move(call));
     if (!failure_timer_.is_running()) start_failure_timer();
@@ -105,6 +105,16 @@ class Channel::Connection final : public StreamHandler,
   }
 
  private:
+  void write_request(const Frame& frame) {
+    if (frame.payload.may_be_held != hold_timer_.is_running()) {
+      stream_->hold_output(frame.payload.may_be_held);
+      hold_timer_.cancel();
+      if (frame.payload.may_be_held)
+        hold_timer_.start(kMaxHoldDuration, [this] { stream_->hold_output(false); });
+    }
+    write_frame(*stream_, frame);
+  }
+
   EventLoop::TimerId start_timeout(RequestId request_id, Duration timeout,
                                    bool tolerates_queueing) {
     return loop_.start_timer(
@@ -245,6 +255,7 @@ class Channel::Connection final : public StreamHandler,
     failure_timer_.cancel();
     loss_probe_timer_.cancel();
     loss_probe_interval_ = {};
+    hold_timer_.cancel();
     std::vector<RequestId> request_ids;
     request_ids.reserve(calls_.size());
     for (const auto& [request_id, call] : calls_) request_ids.push_back(request_id);
@@ -266,6 +277,7 @@ class Channel::Connection final : public StreamHandler,
   RequestId last_request_id_;
   RequestId highest_answered_id_;
   Timer failure_timer_;  // With a stream: the keepalive interval. Without: kUnknownAddressDelay.
+  Timer hold_timer_;     // Runs while the output of `stream_` is held.
   uint64_t close_count_ = 0;
   Timer loss_probe_timer_{loop_};
   Duration loss_probe_interval_{};  // Zero unless that timer runs.

@@ -37,6 +37,7 @@ class Channel {
   static constexpr Duration kKeepaliveInterval = 1s;
   static constexpr int kMaxSilentIntervals = 5;
   static constexpr Duration kSilenceTimeout = kKeepaliveInterval * kMaxSilentIntervals;
+  static constexpr Duration kMaxHoldDuration = 600us;  // See Payload::may_be_held.
 
   Channel(EventLoop& loop, std::string peer_name, StreamFactory open_stream);
   Channel(const Channel&) = delete;

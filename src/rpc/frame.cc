@@ -27,7 +27,7 @@ absl::Status check_frame_size(Payload payload) {
 }
 
 void write_frame(Stream& stream, const Frame& frame) {
-  const auto& [body, data, data_buffers, may_stay_scattered] = frame.payload;
+  const auto& [body, data, data_buffers, may_stay_scattered, may_be_held] = frame.payload;
   const bool is_attached = !data_buffers.empty() &&
                            (data_buffers.size() == 1 || may_stay_scattered) &&
                            stream.can_attach_buffers();

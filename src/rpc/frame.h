@@ -32,6 +32,8 @@ struct Payload {
   std::span<const Buffer> data_buffers{};
   // Such a receiver then gets several buffers by reference too, and an empty `data`.
   bool may_stay_scattered = false;
+  // A request may wait up to Channel::kMaxHoldDuration for later ones, to share their system call.
+  bool may_be_held = false;
 
   // Returns the received `data`, aligned for O_DIRECT. Copies it unless it came as one buffer.
   Buffer share_data() const {

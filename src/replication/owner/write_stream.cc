@@ -26,6 +26,8 @@ constexpr Duration kSilenceTimeout = 20ms;
 
 // Small enough that a member works on one frame while the next is in transit.
 constexpr uint64_t kMaxBatchBytes = 64 * kKiB;
+// With fewer uncommitted records, a held frame would rarely be joined by another.
+constexpr uint64_t kMinHoldingCount = 3;
 // Per member. Timing a frame takes two readings of the clock.
 constexpr Duration kTimingInterval = 10ms;
 
@@ -137,6 +139,24 @@ bool WriteStream::is_receiving(const MemberLink& link) const {
   return link.is_streaming() && (!link.is_standby() || (select_spares() & link.bit) != 0);
 }
 
+// That is the slowest remote member of four or more, as during a relocation. Holding keeps it the
+// slowest until another one stalls.
+bool WriteStream::may_hold_frame(const MemberLink& link) const {
+  if (late_members_ != 0 || get_last_sequence() - commit_point_ < kMinHoldingCount) return false;
+  const MemberMask copies = links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
+  if (std::popcount(copies) <= kCopyCount) return false;
+  const MemberLink* slowest = nullptr;
+  for (const auto& other : links_) {
+    if ((other->bit & copies) != 0 && !other->is_local &&
+        (slowest == nullptr ||
+         other->session.acknowledged_sequence < slowest->session.acknowledged_sequence) &&
+        links_.has_quorum(static_cast<MemberMask>(copies & ~other->bit))) {
+      slowest = other.get();
+    }
+  }
+  return slowest == &link;
+}
+
 void WriteStream::send_records(MemberLink& link) {
   if (!is_receiving(link)) return;
   MemberLink::Session& session = link.session;
@@ -171,15 +191,19 @@ void WriteStream::send_batch(MemberLink& link) {
     ++batch.record_count;
     batch.cost_bytes += get_cost_bytes(entry.record.header);
   }
+  const bool may_be_held = batch.cost_bytes < kMaxBatchBytes && may_hold_frame(link);
   session.unanswered_count += batch.record_count;
   session.unanswered_bytes += batch.cost_bytes;
-  link.channel->call_raw(
-      rpc::kAppend, {.body = batch_body_, .data_buffers = batch_data_, .may_stay_scattered = true},
-      rpc::kNoTimeout,
-      link.session_lifetime.guard(
-          [this, &link, batch](const absl::Status& status, rpc::Payload reply) {
-            handle_reply(link, batch, status, reply.body);
-          }));
+  link.channel->call_raw(rpc::kAppend,
+                         {.body = batch_body_,
+                          .data_buffers = batch_data_,
+                          .may_stay_scattered = true,
+                          .may_be_held = may_be_held},
+                         rpc::kNoTimeout,
+                         link.session_lifetime.guard(
+                             [this, &link, batch](const absl::Status& status, rpc::Payload reply) {
+                               handle_reply(link, batch, status, reply.body);
+                             }));
   batch_body_.clear();
   batch_data_.clear();
 }

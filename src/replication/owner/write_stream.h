@@ -87,6 +87,8 @@ class WriteStream {
   // Returns the fewest spares that complete a quorum, preferably in other domains than its copies.
   MemberMask select_spares() const;
   bool is_receiving(const MemberLink& link) const;
+  // Returns whether a frame to `link` may wait for later ones, because no commit needs it.
+  bool may_hold_frame(const MemberLink& link) const;
   void send_records(MemberLink& link);
   void send_batch(MemberLink& link);
   void handle_reply(MemberLink& link, Batch batch, const absl::Status& status, Bytes body);
