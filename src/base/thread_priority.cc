@@ -54,7 +54,7 @@ ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attribute
 }
 
 void ElevatedPriority::enforce_budget() {
-  if (!is_real_time_permitted_) return;
+  if (!is_real_time_permitted_ || is_suspended_) return;
   const auto now = std::chrono::steady_clock::now();
   if (now - sample_time_ < kSampleInterval) return;
   const nanoseconds processor_time = get_processor_time();
@@ -63,6 +63,13 @@ void ElevatedPriority::enforce_budget() {
                        processor_time - std::exchange(sampled_processor_time_, processor_time));
   if (budget_.is_exhausted() != was_exhausted)
     try_set_attributes(was_exhausted ? kRealTime : kShortSlice);
+}
+
+void ElevatedPriority::set_suspended(bool is_suspended) {
+  if (std::exchange(is_suspended_, is_suspended) == is_suspended || !is_real_time_permitted_)
+    return;
+  sampled_processor_time_ = get_processor_time();
+  try_set_attributes(is_suspended || budget_.is_exhausted() ? kShortSlice : kRealTime);
 }
 
 }  // namespace remora

@@ -26,12 +26,15 @@ class ElevatedPriority {
 
   bool is_real_time_permitted() const { return is_real_time_permitted_; }
   // True while the thread must use less CPU time to keep its priority.
-  bool is_budget_low() const { return budget_.is_low(); }
+  bool is_budget_low() const { return !is_suspended_ && budget_.is_low(); }
   // The thread calls this after each unit of work. Usually it only reads the clock.
   void enforce_budget();
+  // A suspended thread has no real-time priority, so it may spin.
+  void set_suspended(bool is_suspended);
 
  private:
   const bool is_real_time_permitted_;
+  bool is_suspended_ = false;
   RealTimeBudget budget_;
   std::chrono::steady_clock::time_point sample_time_ = std::chrono::steady_clock::now();
   std::chrono::nanoseconds sampled_processor_time_ = get_processor_time();

@@ -2,10 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/thread_cores.h"
 #include "network/tls_network.h"
+#include "os/files.h"
 
 namespace remora {
 namespace {
+
+constexpr Duration kIdleCoreSampleInterval = 500ms;
 
 // Volumes start apart from the stores, unless that leaves them fewer than half of the threads.
 std::vector<size_t> choose_initial_threads(size_t thread_count, size_t store_count) {
@@ -27,7 +31,10 @@ VolumeLoops::VolumeLoops(Reactor& control, Network& network, std::vector<Reactor
       balancer_(choose_initial_threads(reactors_.size(), store_count)),
       sample_time_(control.get_time()),
       thread_durations_(reactors_.size()),
-      timer_(control) {
+      timer_(control),
+      idle_core_monitor_(get_thread_cores()),
+      idle_core_timer_(control) {
+  sample_idle_cores();
   for (size_t index = 0; index < kLoopCount; ++index) {
     networks_.push_back(
         share_network(network, loops_.emplace_back(*reactors_[balancer_.get_thread_index(index)])));
@@ -45,6 +52,13 @@ std::vector<NodeThread> VolumeLoops::get_node_threads() {
 
 bool VolumeLoops::drop_callbacks() {
   return std::ranges::count_if(loops_, &MovableLoop::drop_callbacks) > 0;
+}
+
+void VolumeLoops::sample_idle_cores() {
+  const bool has_idle_cores =
+      idle_core_monitor_.has_idle_cores(read_file("/proc/stat").value_or(""));
+  for (Reactor* reactor : reactors_) reactor->set_idle_cores(has_idle_cores);
+  idle_core_timer_.start(kIdleCoreSampleInterval, [this] { sample_idle_cores(); });
 }
 
 void VolumeLoops::balance_loops() {

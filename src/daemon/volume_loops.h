@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "daemon/idle_core_monitor.h"
 #include "node/node_threads.h"
 #include "reactor/loop_balancer.h"
 #include "reactor/movable_loop.h"
@@ -9,6 +10,7 @@
 namespace remora {
 
 // The event loops of a host's volumes, which it moves between the I/O threads by their load.
+// Also tells those threads whether the host has idle cores.
 // Thread ownership: the control thread.
 class VolumeLoops {
  public:
@@ -27,6 +29,7 @@ class VolumeLoops {
 
  private:
   void balance_loops();
+  void sample_idle_cores();
 
   Reactor& control_;
   const std::vector<Reactor*> reactors_;
@@ -39,6 +42,8 @@ class VolumeLoops {
   std::vector<Duration> thread_durations_;
   std::array<Duration, kLoopCount> loop_durations_{};
   Timer timer_;
+  IdleCoreMonitor idle_core_monitor_;
+  Timer idle_core_timer_;
 };
 
 }  // namespace remora

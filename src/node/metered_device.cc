@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/polling_requests.h"
+
 namespace remora {
 
 void MeteredDevice::read(uint64_t offset_bytes, Buffer destination, Completion done) {
@@ -27,6 +29,7 @@ void MeteredDevice::write_with_progress(TrackedWrite request, Completion done) {
 void MeteredDevice::count_request(Sampler& sampler, uint64_t size_bytes, Completion& done) {
   sampler.counters.byte_count += size_bytes;
   ++pending_counts_[period_index_];
+  if (closed_loop_detector_.record_start()) ++polling_requests.guest_count;
   const auto slot = pending_requests_.insert({std::move(done), period_index_});
   if (++sampler.counters.request_count != sampler.next_timed_count) {
     done = [this, slot](IoError error) { finish_request(slot, error); };
@@ -55,6 +58,7 @@ void MeteredDevice::choose_next_request(Sampler& sampler, Instant now) {
 void MeteredDevice::finish_request(SlotPool<PendingRequest>::Slot slot, IoError error) {
   PendingRequest request = pending_requests_.remove(slot);
   --pending_counts_[request.period_index];
+  closed_loop_detector_.record_completion();
   request.done(error);
 }
 

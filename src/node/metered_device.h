@@ -5,6 +5,7 @@
 
 #include "base/slot_pool.h"
 #include "io/block_device.h"
+#include "node/closed_loop_detector.h"
 #include "node/guest_counters.h"
 
 namespace remora {
@@ -72,6 +73,7 @@ class MeteredDevice final : public BlockDevice {
   Sampler writes_{counters_.write};
   Sampler discards_{counters_.discard};
   std::minstd_rand random_;  // Its sequence need only be independent of the guest's.
+  ClosedLoopDetector closed_loop_detector_;
   SlotPool<PendingRequest> pending_requests_;
   // Requests belong to alternating periods. A new one begins once the previous one has none left.
   std::array<uint32_t, 2> pending_counts_{};

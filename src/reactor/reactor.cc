@@ -12,12 +12,15 @@
 
 #include "base/buffer.h"
 #include "base/check.h"
+#include "base/polling_requests.h"
 #include "os/system_error.h"
 
 namespace remora {
 namespace {
 
 constexpr Duration kPollDuration = 500us;
+// Spans several windows of a ClosedLoopDetector at depth 1.
+constexpr Duration kPollingRequestDuration = 100ms;
 // Huge pages are worth their memory only to a reactor whose events have been frequent for this
 // long.
 constexpr Duration kHugePageBusyDuration = 100ms;
@@ -193,13 +196,23 @@ void Reactor::run_queued_callbacks() {
   for (CallbackQueue& phase : flushes_) run_callbacks(phase);
 }
 
+bool Reactor::is_polling_permitted(Instant now) {
+  const uint64_t request_count = polling_requests.guest_count + polling_requests.peer_count;
+  if (std::exchange(polling_request_count_, request_count) != request_count)
+    polling_end_time_ = now + kPollingRequestDuration;
+  return scheduling_mode_ == SchedulingMode::kReservedCore ||
+         (now < polling_end_time_ && has_idle_cores_);
+}
+
 bool Reactor::prepare_wait() {
   const Instant now = get_time();
   const bool is_busy =
       scheduling_mode_ != SchedulingMode::kNormal && polling_policy_.should_poll(now);
   if (!is_busy) last_idle_time_ = now;
   if (now - last_idle_time_ > kHugePageBusyDuration) Buffer::use_huge_pages();
-  if (is_busy && scheduling_mode_ == SchedulingMode::kReservedCore) {
+  const bool is_polling = is_polling_permitted(now) && is_busy;
+  if (priority_) priority_->set_suspended(is_polling);
+  if (is_polling) {
     // An iteration that handled events is followed by a check for more, without a yield.
     if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
     return false;

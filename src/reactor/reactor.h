@@ -26,7 +26,7 @@ Instant read_boot_time();
 // How a reactor's thread waits for events and gets its core. See journal/shared-cores.md.
 enum class SchedulingMode : uint8_t {
   kNormal,        // It sleeps.
-  kSharedCore,    // It sleeps, and has an ElevatedPriority.
+  kSharedCore,    // It sleeps, and has an ElevatedPriority. See also set_idle_cores().
   kReservedCore,  // It polls while events are frequent.
 };
 
@@ -57,6 +57,9 @@ class Reactor final : public IoLoop {
   // Drops the callbacks that have not run. Returns whether there were any: their destructors may
   // have posted to other reactors.
   bool drop_callbacks();
+  // With idle cores, a thread on shared ones polls as on a reserved one while it gets
+  // PollingRequests. Thread-safe.
+  void set_idle_cores(bool has_idle_cores) { has_idle_cores_ = has_idle_cores; }
   // The total duration of its handlers. Thread-safe.
   Duration get_busy_duration() const { return stall_detector_.get_busy_duration(); }
 
@@ -101,6 +104,7 @@ class Reactor final : public IoLoop {
           FileDescriptor timer);
 
   void keep_priority();
+  bool is_polling_permitted(Instant now);
   void run_iteration();
   void run_queued_callbacks();
   // Returns whether the next wait may block. Yields the core if the reactor is polling.
@@ -128,6 +132,8 @@ class Reactor final : public IoLoop {
   std::optional<ElevatedPriority> priority_;  // During run().
   Duration pause_busy_duration_{};            // get_busy_duration() when the pause interval began.
   PollingPolicy polling_policy_;
+  uint64_t polling_request_count_ = 0;
+  Instant polling_end_time_;  // Of the last of those requests.
   StallDetector stall_detector_;
   uint64_t iteration_count_ = 0;
   Instant last_idle_time_;  // The start of the last iteration at which events were infrequent.
@@ -140,6 +146,7 @@ class Reactor final : public IoLoop {
   std::array<CallbackQueue, 4> flushes_;  // Indexed by FlushPhase.
   CallbackQueue running_;
 
+  std::atomic<bool> has_idle_cores_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> has_posted_callbacks_ = false;
   std::atomic<bool> may_sleep_ = false;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/polling_requests.h"
 #include "rpc/call_failure.h"
 #include "rpc/deadline.h"
 
@@ -113,6 +114,9 @@ class Channel::Connection final : public StreamHandler,
         hold_timer_.start(kMaxHoldDuration, [this] { stream_->hold_output(false); });
     }
     write_frame(*stream_, frame);
+    if (std::exchange(polling_request_count_, polling_requests.guest_count) !=
+        polling_requests.guest_count)
+      write_frame(*stream_, {.code = kPollingMethodId});
   }
 
   EventLoop::TimerId start_timeout(RequestId request_id, Duration timeout,
@@ -278,6 +282,7 @@ class Channel::Connection final : public StreamHandler,
   RequestId highest_answered_id_;
   Timer failure_timer_;  // With a stream: the keepalive interval. Without: kUnknownAddressDelay.
   Timer hold_timer_;     // Runs while the output of `stream_` is held.
+  uint64_t polling_request_count_ = polling_requests.guest_count;  // Those that were forwarded.
   uint64_t close_count_ = 0;
   Timer loss_probe_timer_{loop_};
   Duration loss_probe_interval_{};  // Zero unless that timer runs.

@@ -17,8 +17,9 @@ namespace remora::rpc {
 inline constexpr uint8_t kFormatVersion = 3;
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 inline constexpr uint16_t kKeepaliveMethodId = 0;
-inline constexpr uint16_t kRouteMethodId = 0xFFFE;  // Its body is a Route. It gets no answer.
-inline constexpr uint16_t kClockReplyCode = 1;      // The reply's data is the server's clock.
+inline constexpr uint16_t kPollingMethodId = 0xFFFD;  // See PollingRequests. It gets no answer.
+inline constexpr uint16_t kRouteMethodId = 0xFFFE;    // Its body is a Route. It gets no answer.
+inline constexpr uint16_t kClockReplyCode = 1;        // The reply's data is the server's clock.
 
 // Chosen by the caller. Zero refers to the connection instead of a call.
 using RequestId = StrongInteger<struct RequestIdTag>;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/polling_requests.h"
 
 namespace remora::rpc {
 
@@ -76,6 +77,10 @@ class ServerConnection final : public StreamHandler,
       const PeerRole role = stream_->get_peer().role;
       if (server_.router_ && (role == PeerRole::kHost || role == PeerRole::kAdministrator))
         route_ = consume_struct<Route>(body);
+      return true;
+    }
+    if (frame->code == kPollingMethodId) {
+      ++polling_requests.peer_count;
       return true;
     }
     ++unanswered_call_count_;

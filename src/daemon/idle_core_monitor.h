@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/core_set.h"
+
+namespace remora {
+
+// Decides whether the daemon's cores are idle enough for polling to cost the guests nothing.
+// Performs no I/O.
+class IdleCoreMonitor {
+ public:
+  // The difference leaves room for the polling threads.
+  static constexpr int kStartIdlePercent = 60;
+  static constexpr int kStopIdlePercent = 25;
+
+  explicit IdleCoreMonitor(CoreSet cores) : cores_(std::move(cores)) {}
+
+  // `statistics` is the text of /proc/stat. Judges the time since the previous call.
+  bool has_idle_cores(std::string_view statistics);
+
+ private:
+  const CoreSet cores_;
+  int64_t idle_tick_count_ = 0;
+  int64_t total_tick_count_ = 0;
+  bool has_idle_cores_ = false;
+};
+
+}  // namespace remora
