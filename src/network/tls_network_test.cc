@@ -342,6 +342,17 @@ TEST_P(StreamTest, ResumingPresentsUnconsumedInputBeforeClose) {
   EXPECT_EQ(server.input, "123456");
 }
 
+TEST_P(StreamTest, HeldOutputIsSentOnRelease) {
+  client.write_text("first");
+  ASSERT_TRUE(wait_for_input(server, "first"));
+  client.stream->hold_output(true);
+  client.write_text("second");
+  run_for(*reactor, 5ms);
+  EXPECT_EQ(server.input, "first");
+  client.stream->hold_output(false);
+  EXPECT_TRUE(wait_for_input(server, "firstsecond"));
+}
+
 TEST_P(StreamTest, DestructionSendsQueuedOutput) {
   client.write_text("last");
   client.stream.reset();

@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <thread>
 
+#include "base/polling_requests.h"
 #include "reactor/test_support.h"
 
 namespace remora {
@@ -27,6 +29,54 @@ TEST_F(ReactorTest, RunsTimersThenDeferredCallbacksThenFlushes) {
   reactor->start_timer(reactor->get_time(), record("timer"));
   run_for(*reactor, 0s);
   EXPECT_THAT(order, testing::ElementsAre("timer", "deferred", "nested", "short", "disk", "bulk"));
+}
+
+TEST_F(ReactorTest, FlushesRepliesBeforeGuestInputAndItsOutputInTheSameIteration) {
+  std::vector<std::string> order;
+  reactor->schedule_flush(Reactor::FlushPhase::kGuestInput, [&] {
+    order.emplace_back("input");
+    reactor->defer([&] {
+      reactor->schedule_flush(Reactor::FlushPhase::kShortOutput,
+                              [&] { order.emplace_back("frame"); });
+    });
+  });
+  reactor->schedule_flush(Reactor::FlushPhase::kShortOutput, [&] { order.emplace_back("reply"); });
+  run_for(*reactor, 0s);
+  EXPECT_THAT(order, testing::ElementsAre("reply", "input", "frame"));
+}
+
+TEST_F(ReactorTest, WakesForTimersBeforeAndAfterACancelledOne) {
+  Timer cancelled_timer(*reactor);
+  for (const Duration delay : {Duration(1h), Duration(3ms)}) {
+    cancelled_timer.start(delay, [] {});
+    run_for(*reactor, 1ms);
+    cancelled_timer.cancel();
+    const Instant start_time = reactor->get_time();
+    run_for(*reactor, 10ms);
+    EXPECT_GE(reactor->get_time() - start_time, 10ms);
+  }
+}
+
+TEST(SharedCoreReactorTest, PollsWithoutRealTimePriorityOnlyOnRequestAndWithIdleCores) {
+  if (!ElevatedPriority().is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
+  const auto reactor = *Reactor::create({.scheduling_mode = SchedulingMode::kSharedCore});
+  // Posts too few callbacks to exhaust the real-time budget. Returns the policy of the last.
+  const auto get_policy = [&](bool has_idle_cores, bool is_requested) {
+    reactor->set_idle_cores(has_idle_cores);
+    int policy = -1;
+    int remaining_count = 200;
+    std::function<void()> handle_event = [&] {
+      if (is_requested) ++polling_requests.peer_count;
+      policy = sched_getscheduler(0);
+      --remaining_count > 0 ? reactor->post([&] { handle_event(); }) : reactor->stop();
+    };
+    reactor->post([&] { handle_event(); });
+    reactor->run();
+    return policy;
+  };
+  EXPECT_EQ(get_policy(/*has_idle_cores=*/true, /*is_requested=*/false), SCHED_RR);
+  EXPECT_EQ(get_policy(/*has_idle_cores=*/false, /*is_requested=*/true), SCHED_RR);
+  EXPECT_EQ(get_policy(/*has_idle_cores=*/true, /*is_requested=*/true), SCHED_OTHER);
 }
 
 TEST_F(ReactorTest, TimerDoesNotExpireEarly) {

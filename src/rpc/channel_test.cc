@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/polling_requests.h"
 #include "proto/peer.pb.h"
 #include "rpc/call_failure.h"
 #include "rpc/testing/raw_peer.h"
@@ -23,6 +24,15 @@ TEST_F(ChannelTest, DeliversPayloadsInCallOrder) {
     EXPECT_TRUE(results[index].data == data);
   }
   EXPECT_EQ(connection_count, 1);
+}
+
+TEST_F(ChannelTest, ForwardsEachPollingRequestOfAGuestOnce) {
+  const uint64_t initial_count = polling_requests.peer_count;
+  start_call(kRead, "before");
+  ++polling_requests.guest_count;
+  for (const char* body : {"first", "second"}) start_call(kRead, body);
+  ASSERT_TRUE(wait_for_results(3));
+  EXPECT_EQ(polling_requests.peer_count, initial_count + 1);
 }
 
 TEST_F(ChannelTest, CallStaysPendingForMinutesWhileOthersComplete) {
