@@ -6,13 +6,13 @@
 
 namespace remora {
 
-// Decides whether the daemon's cores are idle enough for polling to cost the guests nothing.
+// Decides whether the daemon's cores are so idle that a thread needs no priority to get one, and
+// that polling costs the guests nothing.
 // Performs no I/O.
 class IdleCoreMonitor {
  public:
-  // The difference leaves room for the polling threads.
-  static constexpr int kStartIdlePercent = 60;
-  static constexpr int kStopIdlePercent = 25;
+  static constexpr int kStartIdlePercent = 70;
+  static constexpr int kStopIdlePercent = 60;
 
   explicit IdleCoreMonitor(CoreSet cores) : cores_(std::move(cores)) {}
 

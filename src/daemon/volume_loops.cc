@@ -9,7 +9,7 @@
 namespace remora {
 namespace {
 
-constexpr Duration kIdleCoreSampleInterval = 500ms;
+constexpr Duration kIdleCoreSampleInterval = 250ms;
 
 // Volumes start apart from the stores, unless that leaves them fewer than half of the threads.
 std::vector<size_t> choose_initial_threads(size_t thread_count, size_t store_count) {

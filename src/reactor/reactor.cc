@@ -79,6 +79,7 @@ bool Reactor::drop_callbacks() {
 void Reactor::run() {
   if (scheduling_mode_ == SchedulingMode::kSharedCore) priority_.emplace();
   stall_detector_.start_run();
+  polling_request_count_ = polling_requests.get_total();
   const Reactor* const outer_reactor = std::exchange(running_reactor, this);
   while (!is_stop_requested_.load(std::memory_order_acquire)) {
     run_iteration();
@@ -196,12 +197,11 @@ void Reactor::run_queued_callbacks() {
   for (CallbackQueue& phase : flushes_) run_callbacks(phase);
 }
 
-bool Reactor::is_polling_permitted(Instant now) {
-  const uint64_t request_count = polling_requests.guest_count + polling_requests.peer_count;
+bool Reactor::is_polling_requested(Instant now) {
+  const uint64_t request_count = polling_requests.get_total();
   if (std::exchange(polling_request_count_, request_count) != request_count)
     polling_end_time_ = now + kPollingRequestDuration;
-  return scheduling_mode_ == SchedulingMode::kReservedCore ||
-         (now < polling_end_time_ && has_idle_cores_);
+  return now < polling_end_time_;
 }
 
 bool Reactor::prepare_wait() {
@@ -210,9 +210,10 @@ bool Reactor::prepare_wait() {
       scheduling_mode_ != SchedulingMode::kNormal && polling_policy_.should_poll(now);
   if (!is_busy) last_idle_time_ = now;
   if (now - last_idle_time_ > kHugePageBusyDuration) Buffer::use_huge_pages();
-  const bool is_polling = is_polling_permitted(now) && is_busy;
-  if (priority_) priority_->set_suspended(is_polling);
-  if (is_polling) {
+  const bool has_idle_cores = has_idle_cores_;
+  if (priority_) priority_->set_suspended(has_idle_cores);
+  const bool is_requested = is_polling_requested(now) && has_idle_cores;
+  if (is_busy && (is_requested || scheduling_mode_ == SchedulingMode::kReservedCore)) {
     // An iteration that handled events is followed by a check for more, without a yield.
     if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
     return false;

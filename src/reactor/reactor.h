@@ -57,8 +57,8 @@ class Reactor final : public IoLoop {
   // Drops the callbacks that have not run. Returns whether there were any: their destructors may
   // have posted to other reactors.
   bool drop_callbacks();
-  // With idle cores, a thread on shared ones polls as on a reserved one while it gets
-  // PollingRequests. Thread-safe.
+  // With idle cores, a thread on shared ones has no real-time priority, with which it would
+  // take a busy core beside them. It then polls while it gets PollingRequests. Thread-safe.
   void set_idle_cores(bool has_idle_cores) { has_idle_cores_ = has_idle_cores; }
   // The total duration of its handlers. Thread-safe.
   Duration get_busy_duration() const { return stall_detector_.get_busy_duration(); }
@@ -104,7 +104,7 @@ class Reactor final : public IoLoop {
           FileDescriptor timer);
 
   void keep_priority();
-  bool is_polling_permitted(Instant now);
+  bool is_polling_requested(Instant now);
   void run_iteration();
   void run_queued_callbacks();
   // Returns whether the next wait may block. Yields the core if the reactor is polling.
@@ -132,8 +132,8 @@ class Reactor final : public IoLoop {
   std::optional<ElevatedPriority> priority_;  // During run().
   Duration pause_busy_duration_{};            // get_busy_duration() when the pause interval began.
   PollingPolicy polling_policy_;
-  uint64_t polling_request_count_ = 0;
-  Instant polling_end_time_;  // Of the last of those requests.
+  uint64_t polling_request_count_ = 0;  // The thread's, at the last iteration.
+  Instant polling_end_time_;            // Of the last of those requests.
   StallDetector stall_detector_;
   uint64_t iteration_count_ = 0;
   Instant last_idle_time_;  // The start of the last iteration at which events were infrequent.

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <functional>
 #include <thread>
 
 #include "base/polling_requests.h"
@@ -57,26 +56,39 @@ TEST_F(ReactorTest, WakesForTimersBeforeAndAfterACancelledOne) {
   }
 }
 
-TEST(SharedCoreReactorTest, PollsWithoutRealTimePriorityOnlyOnRequestAndWithIdleCores) {
+TEST(SharedCoreReactorTest, HasRealTimePriorityOnlyWithoutIdleCores) {
   if (!ElevatedPriority().is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
   const auto reactor = *Reactor::create({.scheduling_mode = SchedulingMode::kSharedCore});
-  // Posts too few callbacks to exhaust the real-time budget. Returns the policy of the last.
-  const auto get_policy = [&](bool has_idle_cores, bool is_requested) {
+  for (const bool has_idle_cores : {false, true, false}) {
     reactor->set_idle_cores(has_idle_cores);
     int policy = -1;
-    int remaining_count = 200;
-    std::function<void()> handle_event = [&] {
-      if (is_requested) ++polling_requests.peer_count;
-      policy = sched_getscheduler(0);
-      --remaining_count > 0 ? reactor->post([&] { handle_event(); }) : reactor->stop();
-    };
-    reactor->post([&] { handle_event(); });
-    reactor->run();
-    return policy;
+    reactor->defer([&] { policy = sched_getscheduler(0); });
+    run_for(*reactor, 0s);
+    EXPECT_EQ(policy, has_idle_cores ? SCHED_OTHER : SCHED_RR);
+  }
+}
+
+TEST(SharedCoreReactorTest, PollsOnlyOnRequestAndWithIdleCores) {
+  struct Source final : Reactor::Poller {
+    bool poll() override { return prepare_sleep() && ++poll_count > 0; }
+    bool prepare_sleep() override {
+      polling_requests.peer_count += request_count;
+      return true;
+    }
+    int request_count = 0;
+    int poll_count = 0;
   };
-  EXPECT_EQ(get_policy(/*has_idle_cores=*/true, /*is_requested=*/false), SCHED_RR);
-  EXPECT_EQ(get_policy(/*has_idle_cores=*/false, /*is_requested=*/true), SCHED_RR);
-  EXPECT_EQ(get_policy(/*has_idle_cores=*/true, /*is_requested=*/true), SCHED_OTHER);
+  for (const auto& [has_idle_cores, request_count] : {std::pair(true, 0), {false, 1}, {true, 1}}) {
+    const auto reactor = *Reactor::create({.scheduling_mode = SchedulingMode::kSharedCore});
+    run_for(*reactor, 0s);
+    reactor->set_idle_cores(has_idle_cores);
+    Source source;
+    source.request_count = request_count;
+    reactor->add_poller(source);
+    ASSERT_TRUE(run_until(*reactor, [&] { return reactor->get_iteration_count() > 10'000; }));
+    reactor->remove_poller(source);
+    EXPECT_EQ(source.poll_count > 5000, has_idle_cores && request_count > 0);
+  }
 }
 
 TEST_F(ReactorTest, TimerDoesNotExpireEarly) {
