@@ -86,6 +86,7 @@ void MovableLoop::set_reactor_timer(std::optional<Instant> deadline) {
 
 void MovableLoop::run_next_timer() {
   reactor_deadline_.reset();
+  reactor_timer_id_ = 0;  // After a move, it would name a timer of another reactor.
   Callback<void()> callback = timers_.pop_expired(Instant::max());
   set_reactor_timer(timers_.get_next_deadline());
   reactor_->stall_detector_.charge_handler_to(&account_);

@@ -6,6 +6,8 @@
 #include <future>
 #include <thread>
 
+#include "reactor/test_support.h"
+
 namespace remora {
 namespace {
 
@@ -84,6 +86,20 @@ TEST(MovableLoopTest, KeepsEveryKindOfEventAndTheOrderOfPostsAcrossMoves) {
   EXPECT_GT(loop.get_busy_duration(), 0s);
   EXPECT_LE(loop.get_busy_duration(),
             reactors[0]->get_busy_duration() + reactors[1]->get_busy_duration());
+}
+
+TEST(MovableLoopTest, MoveAfterItsLastTimerCancelsNoTimerOfTheDestination) {
+  const std::array reactors{Reactor::create().value(), Reactor::create().value()};
+  MovableLoop loop(*reactors[0]);
+  int expired_count = 0;
+  loop.start_timer(loop.get_time(), [&] { ++expired_count; });
+  // The first timers of two reactors have the same id.
+  reactors[1]->start_timer(loop.get_time() + 200ms, [&] { ++expired_count; });
+  loop.move_to(*reactors[1]);
+  run_for(*reactors[0], 0s);
+  loop.post([&] { loop.start_timer(loop.get_time(), [&] { ++expired_count; }); });
+  run_for(*reactors[1], 200ms);
+  EXPECT_EQ(expired_count, 3);
 }
 
 }  // namespace
