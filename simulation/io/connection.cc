@@ -28,7 +28,11 @@ class Connection::EndStream final : public Stream {
   void write(Bytes bytes) override {
     if (end_.process == nullptr) return;
     end_.output.insert(end_.output.end(), bytes.begin(), bytes.end());
-    connection_->schedule_flush(end_);
+    if (!is_output_held_) connection_->schedule_flush(end_);
+  }
+  void hold_output(bool is_held) override {
+    is_output_held_ = is_held;
+    if (!is_held) connection_->schedule_flush(end_);
   }
   size_t get_queued_bytes() const override { return end_.get_queued_bytes(); }
   void pause_input() override { end_.is_input_paused = true; }
@@ -44,6 +48,7 @@ class Connection::EndStream final : public Stream {
  private:
   std::shared_ptr<Connection> connection_;
   End& end_;
+  bool is_output_held_ = false;
 };
 
 std::unique_ptr<Stream> Connection::open_client(Process& process) {

@@ -129,6 +129,24 @@ TEST_F(WriteStreamTest, CommitsOnThreeFullMembersWithoutTheSpare) {
   EXPECT_THAT(members[3].get_sequences(), IsEmpty());
 }
 
+TEST_F(WriteStreamTest, HoldsTheFramesOfOneOfFourCopiesForALimitedTime) {
+  record.mutable_members(3)->set_role(proto::ROLE_INCOMING);
+  start_stream();
+  ASSERT_EQ(append_records(1), 1);
+  const auto count_receivers = [&](size_t record_count) {
+    return std::ranges::count(members, record_count,
+                              [](const auto& member) { return member.get_sequences().size(); });
+  };
+  append_records(4, rpc::Channel::kMaxHoldDuration - 1us);
+  EXPECT_EQ(count_receivers(5), 3);
+  scheduler.run_for(50ms);
+  EXPECT_EQ(count_receivers(5), 4);
+
+  // The held member completes the quorum.
+  members[1].set_stalled(true);
+  EXPECT_EQ(append_records(4), 9);
+}
+
 TEST_F(WriteStreamTest, UsesTheSpareOnlyWhileAMemberIsLate) {
   start_stream();
   members[1].set_stalled(true);
