@@ -168,11 +168,6 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
   add_parsed_option(create, "--size", "SIZE", volume.size_bytes, parse_size,
                     "Such as 512MiB, 2G or plain bytes")
       ->required();
-  add_host_option(create, "--host", "Place one copy on this host");
-  add_label_option(create, "--label", "KEY=VALUE", volume.labels, metadata::validate_label,
-                   "Set this label. Repeatable");
-  add_limit_options(create, volume);
-  add_zones_option(create, volume);
 
   CLI::App& clone = add_command(group, common, "clone",
                                 "Create a volume with a snapshot's content, without copying it",
@@ -184,9 +179,13 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
       ->required();
   add_parsed_option(clone, "--size", "SIZE", volume.size_bytes, parse_size,
                     "At least the snapshot's size, which is the default");
-  add_host_option(clone, "--host", "Place one copy on this host");
-  add_limit_options(clone, volume);
-  add_zones_option(clone, volume);
+  for (CLI::App* command : {&create, &clone}) {
+    add_host_option(*command, "--host", "Place one copy on this host");
+    add_label_option(*command, "--label", "KEY=VALUE", volume.labels, metadata::validate_label,
+                     "Set this label. Repeatable");
+    add_limit_options(*command, volume);
+    add_zones_option(*command, volume);
+  }
   add_volume_command("flatten", flatten_volume,
                      "Copy the parent's blocks into a clone, also while in use");
   add_list_command(group, common, arguments.filter);

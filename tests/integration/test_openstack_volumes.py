@@ -95,7 +95,8 @@ def test_garbage_collection_finishes_interrupted_calls_only(cluster, store, monk
     for name in ("live", "deleted"):
         store.create_volume(make_spec(name))
     cluster.run("volume create foreign --size 4MiB")
-    store.create_snapshots(["live@clone-absent", "live@kept", "foreign@clone-absent"])
+    store.create_snapshots(["live@clone-absent", "foreign@clone-absent"])
+    store.create_snapshots(["live@kept"])
     cluster.run("volume label deleted cinder.state=deleted")
     store.collect_garbage(0)
     kept_objects = ["foreign", "foreign@clone-absent", "live", "live@kept"]

@@ -51,9 +51,7 @@ class VolumeStore:
         return self._cli.run_command("volume", "show", name, ignored_codes=MISSING)
 
     def create_volume(self, spec: VolumeSpec) -> None:
-        self._cli.run_command(
-            "volume", "create", spec.name, f"--size={spec.size_gib}GiB", *format_limits(spec),
-            *(f"--label={label}" for label in format_labels(spec)), ignored_codes=EXISTS)
+        self._cli.run_command("volume", "create", *format_spec(spec), ignored_codes=EXISTS)
 
     def update_settings(self, spec: VolumeSpec) -> None:
         self._cli.run_command("volume", "label", spec.name, *format_labels(spec))
@@ -70,11 +68,8 @@ class VolumeStore:
         self._cli.run_command("volume", "rollback", snapshot)
 
     def clone_snapshot(self, snapshot: str, spec: VolumeSpec) -> None:
-        if not self.find_volume(spec.name):
-            self._cli.run_command("volume", "clone", snapshot, spec.name,
-                                  f"--size={spec.size_gib}GiB", ignored_codes=EXISTS)
-        self.update_settings(spec)
-        if len(list(self._list_ancestors(spec.name))) >= MAX_ANCESTOR_COUNT:
+        clone = self._create_clone(snapshot, spec)
+        if len(list(self._list_ancestors(clone))) >= MAX_ANCESTOR_COUNT:
             self._cli.run_command("volume", "flatten", spec.name)
 
     def clone_volumes(self, specs_by_source: Mapping[str, VolumeSpec]) -> None:
@@ -91,16 +86,15 @@ class VolumeStore:
         name = f"image-{image_id}"
         snapshot = f"{name}@{IMAGE_SNAPSHOT_NAME}"
         with self._lock_image(name):
-            if not self._list_snapshots(name):
-                self._remove_incomplete_image(name)
-                with fetch_image() as path:
-                    self._cli.run_command_once("volume", "import", name, path, "--format=raw",
-                                               f"--host={self._host}")
-                self._cli.run_command("volume", "label", name, f"{STATE_LABEL_KEY}=image")
-                self.create_snapshots([snapshot])
-            self._cli.run_command("volume", "clone", snapshot, spec.name,
-                                  f"--size={spec.size_gib}GiB", ignored_codes=EXISTS)
-        self.update_settings(spec)
+            if self._create_clone(snapshot, spec, MISSING):
+                return
+            self._remove_incomplete_image(name)
+            with fetch_image() as path:
+                self._cli.run_command_once("volume", "import", name, path, "--format=raw",
+                                           f"--host={self._host}")
+            self._cli.run_command("volume", "label", name, f"{STATE_LABEL_KEY}=image")
+            self.create_snapshots([snapshot])
+            self._create_clone(snapshot, spec)
 
     def write_image(self, name: str, raw_path: str) -> None:
         self._cli.run_command_once("volume", "restore", name, raw_path, "--format=raw",
@@ -148,7 +142,7 @@ class VolumeStore:
         if volume["owner"] is not None:
             raise CommandError(("volume", "delete", name), "failed_precondition",
                                f"the volume is attached to host {volume['owner']}")
-        ancestors = list(self._list_ancestors(name))
+        ancestors = list(self._list_ancestors(volume))
         if not self._delete_with_snapshots(name):
             self._cli.run_command("volume", "label", name, f"{STATE_LABEL_KEY}=deleted")
             return
@@ -188,8 +182,13 @@ class VolumeStore:
         output = self._cli.run_command("snapshot", "list", name, ignored_codes=MISSING)
         return list(output.get("snapshots", []))
 
-    def _list_ancestors(self, name: str) -> Iterator[Json]:
-        volume = self.find_volume(name)
+    def _create_clone(self, snapshot: str, spec: VolumeSpec,
+                      ignored_codes: Sequence[str] = ()) -> Json:
+        return (self._cli.run_command("volume", "clone", snapshot, *format_spec(spec),
+                                      ignored_codes=(*EXISTS, *ignored_codes))
+                or self.find_volume(spec.name))
+
+    def _list_ancestors(self, volume: Json) -> Iterator[Json]:
         while volume.get("parent") and (volume := self.find_volume(
                 volume["parent"].partition("@")[0])):
             yield volume
@@ -227,6 +226,11 @@ class VolumeStore:
             if is_garbage:
                 self._delete_unless_cloned(entry)
         return False
+
+
+def format_spec(spec: VolumeSpec) -> list[str]:
+    return [spec.name, f"--size={spec.size_gib}GiB", *format_limits(spec),
+            *(f"--label={label}" for label in format_labels(spec))]
 
 
 def format_limits(spec: VolumeSpec) -> list[str]:
