@@ -19,6 +19,8 @@ handover. The effect on throughput was not measured.
 **Not fixed.** The window is a share, not a reservation. A volume that commits on other hosts keeps sending to a nearly full
 member and can use up its margin, as can the map. An idle owner learns of that only with its next heartbeat.
 
+**Later.** A nearly full member now gets no data while others have space: see [space-allowance](../space-allowance.md).
+
 **Rejected.** Ending the epoch before the refused record: a takeover cannot prove that a record was never committed.
 Sending a nearly full member no more data: it would become incomplete sooner, and its catch-up may use the same margin. Neither was built.
 

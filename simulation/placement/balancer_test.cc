@@ -50,6 +50,29 @@ TEST_F(BalancerTest, RelievesHostThatFillsUp) {
   expect_balance();
 }
 
+TEST_F(BalancerTest, RelievesAGrowingStoreBeforeTheAdmissionLimit) {
+  replacement_delay = 1h;  // No move for the band starts.
+  start_instance("placement0");
+  scheduler.run_for(5s);
+  start_cluster();
+  const uint64_t initial_bytes = get_host_status("host0").live_bytes();
+  const uint64_t copied_bytes = get_copied_bytes();
+  uint64_t added_bytes = (65 * kGiB) - initial_bytes;
+  fleet.set_report_filter("host0", [&](proto::HostReport& report) {
+    proto::StoreReport& store = *report.mutable_stores(0);
+    store.set_live_bytes(store.live_bytes() + added_bytes);
+    store.set_available_bytes(store.available_bytes() - added_bytes);
+  });
+  scheduler.run_for(60s);
+  EXPECT_EQ(get_copied_bytes(), copied_bytes);
+  for (int second = 0; second < 60; ++second) {
+    added_bytes += 100 * kMiB;
+    scheduler.run_for(1s);
+  }
+  EXPECT_LT(get_host_status("host0").live_bytes(), 65 * kGiB);
+  fleet.set_report_filter("host0", [](proto::HostReport&) {});
+}
+
 TEST_F(BalancerTest, NewLeaderFinishesTheRunningMoves) {
   start_cluster();
   rates.copy_bytes_per_second = kMiB;

@@ -77,6 +77,12 @@ inline absl::StatusOr<Duration> parse_seconds(const std::string& text) {
   return absl::InvalidArgumentError("expected a number of seconds, found '" + text + "'");
 }
 
+inline absl::StatusOr<double> parse_ratio(const std::string& text) {
+  double ratio = 0;
+  if (absl::SimpleAtod(text, &ratio)) return validate_ratio(ratio);
+  return absl::InvalidArgumentError("expected a number, found '" + text + "'");
+}
+
 inline absl::StatusOr<std::string> parse_volume_name(const std::string& text) {
   REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(text));
   return text;

@@ -25,6 +25,9 @@ void add_dev_options(CLI::App& command, DevOptions& options) {
   add_parsed_option(command, "--replacement-delay", "SECONDS", options.replacement_delay,
                     parse_seconds,
                     "Replace the replicas of a host that is down this long (default 5)");
+  add_parsed_option(
+      command, "--max-overcommit", "RATIO", options.max_overcommit, parse_ratio,
+      "Limits full volumes and snapshots, relative to the capacity (default unlimited)");
   add_parsed_option(command, "--scrub-period", "SECONDS", options.scrub_period, parse_seconds,
                     "Verify each host's stored data once per period");
 }

@@ -254,9 +254,11 @@ void add_join_commands(CLI::App& app, CommonArguments& common) {
       .add_option("--data-directory", arguments->etcd_data_directory,
                   "Holds etcd's data (default /var/lib/remora/etcd)")
       ->type_name("DIR");
-  add_daemon_options(add_join_command("placement", join_placement,
-                                      "Configure an instance of the placement service"),
-                     *arguments);
+  auto& placement = add_join_command("placement", join_placement,
+                                     "Configure an instance of the placement service");
+  add_parsed_option(placement, "--max-overcommit", "RATIO", arguments->max_overcommit, parse_ratio,
+                    "Limits full volumes and snapshots, relative to the capacity (default 1)");
+  add_daemon_options(placement, *arguments);
   auto& host = add_join_command("host", join_host, "Configure a host, and its hypervisor's client");
   add_host_options(host, *arguments);
   add_daemon_options(host, *arguments);

@@ -267,6 +267,20 @@ void ConfigFile::read_seconds(const std::string& key, Duration& value) {
   });
 }
 
+absl::StatusOr<double> validate_ratio(double ratio) {
+  if (std::isfinite(ratio) && ratio > 0) return ratio;
+  return absl::InvalidArgumentError(
+      fmt::format("expected a finite ratio above 0, found {}", ratio));
+}
+
+void ConfigFile::read_ratio(const std::string& key, std::optional<double>& value) {
+  using Result = absl::StatusOr<double>;
+  document_->read_value(key, Presence::kOptional, value, [](const toml::node& node) -> Result {
+    if (!node.is_number()) return make_type_error(node, "an unquoted number");
+    return validate_ratio(node.value_or(0.0));
+  });
+}
+
 void ConfigFile::read_boolean(const std::string& key, bool& value) {
   using Result = absl::StatusOr<bool>;
   document_->read_value(key, Presence::kOptional, value, [](const toml::node& node) -> Result {

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,8 @@ class ConfigFile {
   void read_boolean(const std::string& key, bool& value);
   // An optional number that convert_seconds() accepts.
   void read_seconds(const std::string& key, Duration& value);
+  // An optional number that validate_ratio() accepts.
+  void read_ratio(const std::string& key, std::optional<double>& value);
   // An optional string for parse_cores().
   void read_cores(const std::string& key, CoreSet& value);
 
@@ -62,6 +65,8 @@ class ConfigFile {
   std::unique_ptr<Document> document_;
 };
 
+// Accepts a finite number above zero.
+absl::StatusOr<double> validate_ratio(double ratio);
 // Accepts 1 ms to 10 years.
 absl::StatusOr<Duration> convert_seconds(double seconds);
 

@@ -56,6 +56,10 @@ void ConfigWriter::add_count(std::string_view key, int count) {
   text_ += fmt::format("{} = {}\n", key, count);
 }
 
+void ConfigWriter::add_ratio(std::string_view key, double ratio) {
+  text_ += fmt::format("{} = {}\n", key, ratio);
+}
+
 void ConfigWriter::add_boolean(std::string_view key, bool value) {
   text_ += fmt::format("{} = {}\n", key, value);
 }

@@ -27,6 +27,7 @@ class ConfigWriter {
   void add_size(std::string_view key, uint64_t size_bytes);
   void add_seconds(std::string_view key, Duration value);
   void add_count(std::string_view key, int count);
+  void add_ratio(std::string_view key, double ratio);
   void add_boolean(std::string_view key, bool value);
 
   const std::string& get_text() const { return text_; }

@@ -201,6 +201,7 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
   file.read_string("listen_address", kRequired, config.placement.listen_address, validate_endpoint);
   file.read_seconds("replacement_delay_seconds", config.placement.host_replacement_delay);
   file.read_seconds("step_interval_seconds", config.placement.step_interval);
+  file.read_ratio("max_overcommit", config.placement.max_overcommit);
   read_host_aliases(file, config.placement.control_plane.hosts_by_alias);
   read_domain_groups(file, config.placement.domain_groups);
   read_daemon_config(file, config.placement.listen_address, config.daemon);

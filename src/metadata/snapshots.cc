@@ -69,6 +69,13 @@ bool has_same_snapshots(const proto::VolumeRecord& first, const proto::VolumeRec
          std::ranges::equal(first.snapshots(), second.snapshots(), {}, get_state, get_state);
 }
 
+uint64_t compute_reserved_bytes(const proto::VolumeRecord& record) {
+  uint64_t reserved_bytes = record.size_bytes();
+  for (const proto::Snapshot& snapshot : record.snapshots())
+    reserved_bytes += snapshot.size_bytes();
+  return reserved_bytes;
+}
+
 absl::Status check_snapshot_is_detached(const proto::VolumeRecord& record,
                                         const proto::Snapshot& snapshot) {
   if (snapshot.attached_hosts().empty()) return absl::OkStatus();

@@ -34,6 +34,9 @@ absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& r
 // Ignores `attached_hosts`, which a recovery may lose.
 bool has_same_snapshots(const proto::VolumeRecord& first, const proto::VolumeRecord& second);
 
+// Returns the data of one copy once the guest has overwritten every block after every snapshot.
+uint64_t compute_reserved_bytes(const proto::VolumeRecord& record);
+
 absl::Status check_snapshot_is_detached(const proto::VolumeRecord& record,
                                         const proto::Snapshot& snapshot);
 // Fails if `name` is in use, or the volume has kMaxSnapshotCount snapshots.

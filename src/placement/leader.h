@@ -55,6 +55,7 @@ class Leader {
   VolumeCatalog catalog_;
   ArrivalTracker arrivals_;
   CommandTokens tokens_;
+  OvercommitLimit overcommit_;
   Context context_;
   Reconciler reconciler_;
   Balancer balancer_;

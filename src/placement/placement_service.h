@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "io/event_loop.h"
@@ -22,6 +23,7 @@ struct PlacementOptions {
   // Zero, because a fixed rate limits many drains. Set it if etcd has other users whose latency
   // matters more. See journal/step-pacing.md.
   Duration step_interval{};
+  std::optional<double> max_overcommit{};  // See placement/state/overcommit_limit.h.
   placement::ControlPlaneLayout control_plane{};
   // A group's domains share no volume, so they can be patched together. Empty, because a group
   // moves existing copies, and suits only clusters with over 15 domains. See

@@ -53,8 +53,11 @@ absl::StatusOr<uint64_t> read_content_checksum(const VerifiedExport& source,
 absl::StatusOr<VerifiedExport> read_export(std::span<const ExportFile> chain) {
   VerifiedExport result{.file = chain.front()};
   REMORA_ASSIGN_OR_RETURN(result.reader, ExportReader::open_chain(chain));
-  REMORA_ASSIGN_OR_RETURN(result.checksum,
-                          read_content_checksum(result, "Verifying", ignore_blocks));
+  const auto count_bytes = [&](BlockIndex /*first_block*/, Bytes data) {
+    result.data_bytes += data.size();
+    return absl::OkStatus();
+  };
+  REMORA_ASSIGN_OR_RETURN(result.checksum, read_content_checksum(result, "Verifying", count_bytes));
   const std::optional<ExportIdentity>& identity = result.file.identity;
   if (!identity || identity->content_checksum == result.checksum) return result;
   return absl::DataLossError(fmt::format(

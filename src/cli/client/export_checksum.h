@@ -12,6 +12,7 @@ struct VerifiedExport {
   ExportFile file;  // The newest of the chain.
   ExportReader reader;
   uint64_t checksum = 0;
+  uint64_t data_bytes = 0;  // Of the nonzero blocks.
 };
 
 // Reads all content of `chain`, from read_export_chain(). Fails with kDataLoss if it does not match

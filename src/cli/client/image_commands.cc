@@ -39,6 +39,7 @@ struct Transfer {
 struct SourceImage : ImageInfo {
   ImageFile file;
   std::string descriptor_path;
+  uint64_t data_bytes = 0;
 };
 
 absl::Status replace_descriptor_path(const absl::Status& status, const ImageArguments& arguments,
@@ -99,7 +100,9 @@ absl::StatusOr<SourceImage> inspect_source(const ImageArguments& arguments) {
   REMORA_RETURN_IF_ERROR(check_not_replaced(opened_file));
   const fs::path descriptor_path =
       fs::canonical("/proc/self/fd") / std::to_string(opened_file.descriptor.get());
-  return SourceImage{std::move(image), std::move(opened_file), descriptor_path};
+  REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes,
+                          measure_image_data(fs::absolute(arguments.path), image));
+  return SourceImage{std::move(image), std::move(opened_file), descriptor_path, data_bytes};
 }
 
 absl::StatusOr<VerifiedExport> open_verified_export(const std::string& path) {
@@ -251,10 +254,10 @@ absl::Status check_overwrite(const ImageArguments& arguments, const proto::Volum
 }
 
 // `verify_source` runs while the volume is attached but unchanged, so that no later command or
-// guest can write to it without invalidating this transfer.
+// guest can write to it without invalidating this transfer. It returns the bytes of data.
 absl::Status replace_content(PlacementClient& client, const ImageArguments& arguments,
                              const proto::VolumeStatus& volume, uint64_t size_bytes,
-                             absl::FunctionRef<absl::Status()> verify_source,
+                             absl::FunctionRef<absl::StatusOr<uint64_t>()> verify_source,
                              ContentWriter write_volume) {
   REMORA_RETURN_IF_ERROR(check_detach_quorum(client, volume));
   defer_termination_signals();
@@ -265,8 +268,9 @@ absl::Status replace_content(PlacementClient& client, const ImageArguments& argu
     if (const auto writer = NbdWriter::open_export(uri, arguments.name); !writer.ok()) {
       return describe_connection_failure(writer.status(), arguments.host);
     }
-    REMORA_RETURN_IF_ERROR(verify_source());
+    REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, verify_source());
     proto::VolumeUpdate update;
+    update.set_data_bytes(data_bytes);
     update.set_name(arguments.name);
     update.set_restore_transfer_id(transfer.id);
     if (size_bytes > volume.size_bytes()) update.set_size_bytes(size_bytes);
@@ -352,13 +356,14 @@ absl::Status check_detach_quorum(PlacementClient& client, const proto::VolumeSta
 }
 
 absl::Status import_content(PlacementClient& client, const ImageArguments& arguments,
-                            uint64_t size_bytes, ContentWriter write_volume) {
+                            uint64_t size_bytes, ContentWriter write_volume, uint64_t data_bytes) {
   defer_termination_signals();
   proto::CreateVolumeRequest request;
   request.set_name(arguments.name);
   request.set_size_bytes(size_bytes);
   request.set_host(arguments.host);
   request.set_is_importing(true);
+  request.set_data_bytes(data_bytes);
   REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_once(rpc::kCreateVolume, request));
 
   const Transfer transfer = make_transfer(volume);
@@ -384,7 +389,8 @@ CommandResult import_volume(PlacementClient& client, const ImageArguments& argum
   }
   const auto write_volume =
       std::bind_front(copy_to_zeroed_volume, "Importing", arguments, std::cref(image));
-  REMORA_RETURN_IF_ERROR(import_content(client, arguments, image.size_bytes, write_volume));
+  REMORA_RETURN_IF_ERROR(
+      import_content(client, arguments, image.size_bytes, write_volume, image.data_bytes));
   return describe_transfer(arguments, image.format, image.size_bytes,
                            "Imported volume {} ({}) from the {} image {}.\n");
 }
@@ -412,23 +418,26 @@ CommandResult restore_volume(PlacementClient& client, const ImageArguments& argu
   } else {
     REMORA_ASSIGN_OR_RETURN(image, inspect_source(arguments));
   }
-  const auto verify_source = [&]() -> absl::Status {
+  const auto verify_source = [&]() -> absl::StatusOr<uint64_t> {
     if (chain.empty()) {
       REMORA_RETURN_IF_ERROR(verify_modified_export(arguments, image));
-      return volume.ok() ? read_whole_image(arguments, image) : absl::OkStatus();
+      if (volume.ok()) REMORA_RETURN_IF_ERROR(read_whole_image(arguments, image));
+      return image.data_bytes;
     }
     REMORA_ASSIGN_OR_RETURN(source, verify_export(chain));
-    return absl::OkStatus();
+    return source->data_bytes;
   };
-  if (!volume.ok()) REMORA_RETURN_IF_ERROR(verify_source());
+  if (!volume.ok()) {
+    REMORA_ASSIGN_OR_RETURN(image.data_bytes, verify_source());
+  }
   const auto write_volume = [&](const std::string& uri) {
     return source ? copy_export_to_zeroed_volume(arguments, *source, uri)
                   : copy_to_zeroed_volume("Restoring", arguments, image, uri);
   };
-  REMORA_RETURN_IF_ERROR(volume.ok()
-                             ? replace_content(client, arguments, *volume, image.size_bytes,
-                                               verify_source, write_volume)
-                             : import_content(client, arguments, image.size_bytes, write_volume));
+  REMORA_RETURN_IF_ERROR(volume.ok() ? replace_content(client, arguments, *volume, image.size_bytes,
+                                                       verify_source, write_volume)
+                                     : import_content(client, arguments, image.size_bytes,
+                                                      write_volume, image.data_bytes));
   return describe_transfer(arguments, image.format, image.size_bytes,
                            "Restored volume {} ({}) from the {} image {}.\n");
 }

@@ -34,7 +34,8 @@ absl::Status check_detach_quorum(PlacementClient& client, const proto::VolumeSta
 // Creates volume `arguments.name`, and attaches it to `arguments.host` while `write_volume` runs.
 // Deletes it if that fails.
 absl::Status import_content(PlacementClient& client, const ImageArguments& arguments,
-                            uint64_t size_bytes, ContentWriter write_volume);
+                            uint64_t size_bytes, ContentWriter write_volume,
+                            uint64_t data_bytes = 0);
 
 CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments);
 // Like an import, but follows an export's backing files, and can overwrite a volume.

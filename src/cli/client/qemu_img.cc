@@ -71,6 +71,25 @@ absl::StatusOr<ImageInfo> inspect_image(const std::filesystem::path& path,
   }
 }
 
+// The two sizes of a qcow2 copy differ by its unallocated clusters. Smaller clusters cannot address
+// the largest volume.
+absl::StatusOr<uint64_t> measure_image_data(const std::filesystem::path& path,
+                                            const ImageInfo& image) {
+  REMORA_ASSIGN_OR_RETURN(const std::string output,
+                          run_qemu_img({"measure", "--output=json", "-f", image.format, "-O",
+                                        "qcow2", "-o", "cluster_size=8192", path},
+                                       [](const std::string&) { return absl::OkStatus(); }));
+  try {
+    const Json sizes = Json::parse(output);
+    const uint64_t hole_bytes =
+        sizes.at("fully-allocated").get<uint64_t>() - sizes.at("required").get<uint64_t>();
+    return image.size_bytes - std::min(image.size_bytes, hole_bytes);
+  } catch (const Json::exception& error) {
+    return absl::UnknownError(
+        fmt::format("unexpected output of qemu-img measure: {}", error.what()));
+  }
+}
+
 absl::Status convert_image(const std::vector<std::string>& arguments, ProgressHandler on_progress) {
   std::vector<std::string> command{"convert", "-p"};
   command.insert(command.end(), arguments.begin(), arguments.end());

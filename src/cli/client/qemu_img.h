@@ -22,6 +22,10 @@ struct ImageInfo {
 absl::StatusOr<ImageInfo> inspect_image(const std::filesystem::path& path,
                                         const std::string& format);
 
+// Returns the data of `image`, including the zeros that its file stores.
+absl::StatusOr<uint64_t> measure_image_data(const std::filesystem::path& path,
+                                            const ImageInfo& image);
+
 // Receives the completed fraction, at least every 100 ms. An error kills qemu-img.
 using ProgressHandler = absl::FunctionRef<absl::Status(double)>;
 

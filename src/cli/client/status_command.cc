@@ -41,18 +41,21 @@ void add_totals(Output& output, const proto::ClusterStatus& status) {
   const auto up_count = std::ranges::count_if(status.hosts(), &Host::is_up);
   const std::string health =
       absl::AsciiStrToLower(absl::StripPrefix(proto::Health_Name(status.health()), "HEALTH_"));
-  output.json = {{"health", health},
-                 {"host_count", status.hosts_size()},
-                 {"up_host_count", up_count},
-                 {"capacity_bytes", capacity_bytes},
-                 {"live_bytes", live_bytes},
-                 {"provisioned_bytes", provisioned_bytes},
-                 {"fullest_host_ratio", live_bytes == 0 ? 1 : max_usage / mean_usage},
-                 {"volume_count", status.volume_count()},
-                 {"attached_volume_count", status.attached_volume_count()},
-                 {"degraded_volume_count", status.degraded_volume_count()},
-                 {"critical_volume_count", status.critical_volume_count()},
-                 {"maintenance_volume_count", status.maintenance_volume_count()}};
+  output.json = {
+      {"health", health},
+      {"host_count", status.hosts_size()},
+      {"up_host_count", up_count},
+      {"capacity_bytes", capacity_bytes},
+      {"live_bytes", live_bytes},
+      {"provisioned_bytes", provisioned_bytes},
+      {"overcommit", status.overcommit()},
+      {"max_overcommit", status.has_max_overcommit() ? Json(status.max_overcommit()) : Json()},
+      {"fullest_host_ratio", live_bytes == 0 ? 1 : max_usage / mean_usage},
+      {"volume_count", status.volume_count()},
+      {"attached_volume_count", status.attached_volume_count()},
+      {"degraded_volume_count", status.degraded_volume_count()},
+      {"critical_volume_count", status.critical_volume_count()},
+      {"maintenance_volume_count", status.maintenance_volume_count()}};
   const std::string space = fmt::format("{} of {} used ({:.0f}%); the fullest host is at {:.0f}%",
                                         format_size(live_bytes), format_size(capacity_bytes),
                                         mean_usage * 100, max_usage * 100);
@@ -64,6 +67,10 @@ void add_totals(Output& output, const proto::ClusterStatus& status) {
       {"Space:", capacity_bytes == 0 ? "unknown" : space},
       {"Provisioned:", format_size(provisioned_bytes) + " in all copies" +
                            (capacity_bytes == 0 ? "" : provisioned_share)},
+      {"Overcommit:",
+       fmt::format("{:.2f} of {}", status.overcommit(),
+                   status.has_max_overcommit() ? fmt::format("at most {}", status.max_overcommit())
+                                               : "unlimited")},
       {"Volumes:", fmt::format("{} ({} attached); {} critical, {} degraded, {} with a copy offline "
                                "for maintenance",
                                status.volume_count(), status.attached_volume_count(),

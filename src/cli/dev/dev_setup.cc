@@ -251,6 +251,7 @@ absl::Status create_placement_config(const DevCluster& cluster, const ClusterCon
                                               config, config.placement_endpoints.front());
   writer.add_seconds("replacement_delay_seconds",
                      options.replacement_delay.value_or(kDefaultReplacementDelay));
+  if (options.max_overcommit) writer.add_ratio("max_overcommit", *options.max_overcommit);
   std::vector<fs::path> client_paths(kClientRoles.size());
   std::ranges::transform(kClientRoles, client_paths.begin(),
                          [&](PeerRole role) { return get_client_config_path(cluster, role); });
@@ -320,6 +321,8 @@ absl::Status check_dev_options(const DevCluster& cluster, const DevOptions& opti
   };
   REMORA_ASSIGN_OR_RETURN(const PlacementConfig placement,
                           load_placement_config(cluster.get_config_path(kPlacementName)));
+  compare_option("--max-overcommit", options.max_overcommit, placement.placement.max_overcommit,
+                 kPlacementName);
   compare_option("--replacement-delay", options.replacement_delay,
                  placement.placement.host_replacement_delay, kPlacementName);
   for (const std::string& name : hosts) {

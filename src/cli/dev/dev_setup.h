@@ -20,6 +20,7 @@ struct DevOptions {
   bool is_preallocated = false;
   std::optional<uint64_t> copy_bytes_per_second;
   std::optional<Duration> replacement_delay;
+  std::optional<double> max_overcommit;
   std::optional<Duration> scrub_period;
   // "NAME=IP:PORT". Other processes get fixed ports on a random address in 127.0.0.0/8, which lets
   // clusters start at once, and restart, without competing for ports.

@@ -265,8 +265,9 @@ CommandResult join_placement(const fs::path& directory, const JoinArguments& arg
   REMORA_RETURN_IF_ERROR(
       check_address_is_listed(arguments.address, join.config.placement_endpoints));
   REMORA_RETURN_IF_ERROR(copy_credentials(join, {kPlacementName}));
-  const ConfigWriter writer =
+  ConfigWriter writer =
       make_placement_config(join.target, join.config_path, join.config, arguments.address);
+  writer.add_ratio("max_overcommit", arguments.max_overcommit);
   return finish_daemon_join(join, arguments, writer, "remora-placement");
 }
 

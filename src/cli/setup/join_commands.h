@@ -20,6 +20,7 @@ struct JoinArguments {
   TlsFiles etcd_tls;         // Only the certificate and the key, or neither.
   std::string etcd_data_directory = "/var/lib/remora/etcd";
   std::string runtime_directory = "/run/remora";
+  double max_overcommit = 1;
   HostSettings host;  // Without the name, the address and the socket directory.
 };
 

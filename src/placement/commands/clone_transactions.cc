@@ -52,6 +52,8 @@ class CloneCreation : public std::enable_shared_from_this<CloneCreation> {
     const auto clone = make_clone_record(record_, request_, parent.record);
     if (!clone.ok()) return done_(clone.status());
     if (absl::Status status = deadline_.check(); !status.ok()) return done_(status);
+    hold_ = context_.overcommit.reserve_growth(*clone);
+    if (!hold_.ok()) return done_(hold_.status());
     parent_ = parent;
     clone_ = *clone;
     confirm_change(context_, lifetime_, parent, ChangeKind::kSnapshotsBase,
@@ -129,6 +131,7 @@ class CloneCreation : public std::enable_shared_from_this<CloneCreation> {
   const proto::VolumeRecord record_;
   const CommandDeadline deadline_;
   VolumeCallback done_;
+  absl::StatusOr<OvercommitLimit::Hold> hold_;
   VersionedVolume parent_;
   proto::VolumeRecord clone_;
 };

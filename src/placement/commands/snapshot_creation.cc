@@ -81,6 +81,7 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
     proto::StreamCut cut{};
     // The `snapshots_version` before a transaction that etcd may have applied.
     std::optional<uint64_t> base_version{};
+    absl::StatusOr<OvercommitLimit::Hold> hold{};
   };
 
   const proto::Snapshot* find_created_snapshot(const Part& part) const {
@@ -136,8 +137,12 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
             parts_, [this](const Part& part) { return find_created_snapshot(part) != nullptr; })) {
       return confirm_snapshots();
     }
-    for (const Part& part : parts_) {
+    for (Part& part : parts_) {
       if (absl::Status status = check_part(part); !status.ok()) return done_(status);
+      proto::VolumeRecord next = part.volume.record;
+      next.add_snapshots()->set_size_bytes(next.size_bytes());
+      part.hold = context_.overcommit.reserve_growth(next);
+      if (!part.hold.ok()) return done_(part.hold.status());
     }
     run_for_parts(
         [this](Part& part, StatusCallback done) {

@@ -98,11 +98,12 @@ void VolumeCommands::choose_members(const proto::CreateVolumeRequest& request,
 // Hosts that have only just started matter only if the known ones do not suffice.
 void VolumeCommands::choose_hosts(const proto::CreateVolumeRequest& request,
                                   const HostView* first_host, MembersCallback done) {
-  const auto members =
-      plan_initial_members(context_.hosts, first_host, request.spreads_over_zones());
+  const auto members = plan_initial_members(context_.hosts, first_host,
+                                            request.spreads_over_zones(), request.data_bytes());
   if (members.ok() && std::ssize(*members) > kCopyCount) return done(members);
   context_.monitor.refresh_all_hosts([this, request, first_host, done = std::move(done)]() mutable {
-    done(plan_initial_members(context_.hosts, first_host, request.spreads_over_zones()));
+    done(plan_initial_members(context_.hosts, first_host, request.spreads_over_zones(),
+                              request.data_bytes()));
   });
 }
 
@@ -131,12 +132,16 @@ void VolumeCommands::execute_creation(const proto::CreateVolumeRequest& request,
                                       const std::vector<Addition>& members,
                                       std::set<VolumeId> attempted_ids, StatusReply done) {
   const proto::VolumeRecord record = make_record(context_, request, members);
+  // After an unknown outcome, the catalog may already count an earlier attempt.
+  auto hold = context_.overcommit.reserve_growth(record);
+  if (!hold.ok() && attempted_ids.empty()) return done(hold.status());
   attempted_ids.emplace(record.id());
   context_.hosts.count_members(record, 1);  // So that concurrent creations choose other hosts.
-  auto handle_result = [this, request, deadline, members, record, attempted_ids,
+  auto handle_result = [this, request, deadline, members, record, attempted_ids, hold,
                         done = std::move(done)](
                            const absl::StatusOr<TransactionResult>& result) mutable {
     context_.hosts.count_members(record, -1);
+    hold = OvercommitLimit::Hold();
     if (!result.ok() && std::ssize(attempted_ids) < kMaxCreationAttempts) {
       return execute_creation(request, deadline, members, attempted_ids, std::move(done));
     }

@@ -7,6 +7,7 @@
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/change_confirmation.h"
 #include "placement/commands/volume_listing.h"
+#include "placement/planning/initial_members.h"
 #include "rpc/unknown_outcome.h"
 
 namespace remora::placement {
@@ -48,6 +49,11 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (attempt_count_ == 0) initial_limits_version_ = next.limits_version();
     if (next.limits_version() != initial_limits_version_) needs_new_limits_version_ = false;
     if (status.ok()) status = metadata::apply_update(next, update_);
+    if (status.ok() && attempt_count_ == 0) {
+      hold_ = context_.overcommit.reserve_growth(next);
+      status = hold_.status();
+      status.Update(check_restore_fits(context_.hosts, next, update_.data_bytes()));
+    }
     if (!status.ok()) return done_(status);
     // The owner may not have learned the outcome of an earlier command's swap yet.
     const bool needs_owner =
@@ -113,6 +119,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   bool has_owner_confirmed_ = false;
   int attempt_count_ = 0;
   absl::Status last_failure_;
+  absl::StatusOr<OvercommitLimit::Hold> hold_;
 };
 
 }  // namespace

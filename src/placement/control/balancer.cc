@@ -98,12 +98,14 @@ void Balancer::update_mean_usage() {
 
 void Balancer::start_round() {
   update_mean_usage();
+  forecast_.record_usage(context_.hosts, context_.loop.get_time());
   is_cluster_overcommitted_ = is_cluster_overcommitted(context_.hosts);
   std::vector<const HostView*> sources;
   targets_.clear();
   for (const auto& [name, host] : context_.hosts.get_hosts()) {
     const auto is_source = [&](const StoreView& store) {
-      return needs_relief(store) || must_reduce_provisioning(host, store);
+      return needs_relief(store) || will_be_overfull(host, store) ||
+             must_reduce_provisioning(host, store);
     };
     if (host.is_in_service() && std::ranges::any_of(host.stores, is_source)) {
       sources.push_back(&host);
@@ -135,12 +137,13 @@ bool Balancer::must_reduce_provisioning(const HostView& host, const StoreView& s
 
 void Balancer::relieve_store(const HostView& source, const StoreView& store) {
   const bool reduces_provisioning = must_reduce_provisioning(source, store);
-  if ((!needs_relief(store) && !reduces_provisioning) || targets_.empty()) return;
+  const bool needs_space = needs_relief(store) || will_be_overfull(source, store);
+  if ((!needs_space && !reduces_provisioning) || targets_.empty()) return;
   const Instant now = context_.loop.get_time();
   FailedRelief& failure = failed_reliefs_[store.id];
   if (now < failure.retry_time && store.live_bytes < failure.retry_live_bytes) return;
   if (reduces_provisioning && reduce_provisioning(source, store)) return;
-  if (!needs_relief(store) || !evict_copy(source, store)) {
+  if (!needs_space || !evict_copy(source, store)) {
     failure = {now + kReliefRetryInterval, store.live_bytes + store.capacity_bytes / 100};
   }
 }
@@ -166,6 +169,14 @@ bool Balancer::reduce_provisioning(const HostView& source, const StoreView& stor
   });
 }
 
+bool Balancer::will_be_overfull(const HostView& host, const StoreView& store, uint64_t added_bytes,
+                                uint64_t leaving_bytes) const {
+  const uint64_t growth_bytes = forecast_.get_expected_bytes(store);
+  return store.is_in_service() && growth_bytes != 0 &&
+         (host.get_bytes_after_copies(store) + growth_bytes + added_bytes) * 100 >
+             (store.capacity_bytes * kAdmissionPercent) + (leaving_bytes * 100);
+}
+
 // Prefers far copies, and of those the smallest that another store admits: it frees its space
 // soonest, and a volume that has outgrown one store would soon fill the next.
 bool Balancer::evict_copy(const HostView& source, const StoreView& store) {
@@ -173,13 +184,19 @@ bool Balancer::evict_copy(const HostView& source, const StoreView& store) {
   std::vector<Candidate> candidates = list_candidates(source, leaving_bytes);
   const bool stays_nearly_full =
       store.is_nearly_full && leaving_bytes * 100 < store.capacity_bytes * kNearlyFullPercent;
-  if (!store.is_overfull(leaving_bytes) && !stays_nearly_full) return false;
+  const bool is_urgent = store.is_overfull(leaving_bytes) || stays_nearly_full;
+  if (!is_urgent && !will_be_overfull(source, store, 0, leaving_bytes)) return false;
   std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
     return std::tuple(candidate.is_local, candidate.bytes, candidate.volume);
   });
   return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+    const auto is_target = [&](const HostView& target) {
+      return is_urgent || std::ranges::none_of(target.stores, [&](const StoreView& other) {
+               return will_be_overfull(target, other, candidate.copy_bytes);
+             });
+    };
     return candidate.store == &store && (!candidate.is_local || stays_nearly_full) &&
-           start_move(candidate, /*may_overcommit=*/true, is_any_host);
+           start_move(candidate, /*may_overcommit=*/true, is_target);
   });
 }
 

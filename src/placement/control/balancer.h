@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "placement/control/context.h"
+#include "placement/control/growth_forecast.h"
 #include "placement/control/reconciler.h"
 
 namespace remora::placement {
@@ -14,7 +15,8 @@ namespace remora::placement {
 // moves end, and a cluster in which nothing changes copies nothing.
 //
 // Thin volumes grow, so a store above the admission limit is relieved at once and regardless of the
-// band. Once it is nearly full, even a guest's local copy may leave it.
+// band. Once it is nearly full, even a guest's local copy may leave it. Relief starts earlier if
+// the store's growth would pass that limit soon, with targets for which that is not so.
 //
 // A store is overcommitted if it could not hold its copies fully written. Unless the whole cluster
 // is, far copies leave such a store, and no move for the band overcommits its target.
@@ -49,6 +51,8 @@ class Balancer {
   void relieve_store(const HostView& source, const StoreView& store);
   bool must_reduce_provisioning(const HostView& host, const StoreView& store) const;
   bool reduce_provisioning(const HostView& source, const StoreView& store);
+  bool will_be_overfull(const HostView& host, const StoreView& store, uint64_t added_bytes = 0,
+                        uint64_t leaving_bytes = 0) const;
   bool evict_copy(const HostView& source, const StoreView& store);
   void serve_space_requests();
   void start_evictions(VolumeId volume);
@@ -79,6 +83,7 @@ class Balancer {
   std::map<StoreId, FailedRelief> failed_reliefs_;
   double reference_usage_ = 1;  // The lowest mean since it last counted as a rise.
   Instant filling_end_time_ = Instant::min();
+  GrowthForecast forecast_;
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -10,6 +10,7 @@
 #include "placement/state/command_tokens.h"
 #include "placement/state/host_monitor.h"
 #include "placement/state/host_table.h"
+#include "placement/state/overcommit_limit.h"
 #include "placement/state/volume_catalog.h"
 
 namespace remora::placement {
@@ -25,6 +26,7 @@ struct Context {
   metadata::EventRecorder& events;
   ArrivalTracker& arrivals;
   CommandTokens& tokens;
+  OvercommitLimit& overcommit;
 
   // Returns null if the volume is detached, or its owner's last report lacks it.
   const proto::OwnedVolumeReport* find_owner_report(const proto::VolumeRecord& record) const {

@@ -165,6 +165,8 @@ proto::ClusterStatus summarize_cluster(Context context, const Reconciler& reconc
         status, kPlanningPaused,
         "many hosts are falling silent or returning, so repairs and other copies do not start yet");
   }
+  status.set_overcommit(context.overcommit.compute_ratio());
+  if (const auto limit = context.overcommit.get_max_ratio()) status.set_max_overcommit(*limit);
   *status.mutable_copy_limits() = context.hosts.get_copy_limits();
   if (status.copy_limits().is_paused()) {
     add_condition(status, kCopyingPaused,

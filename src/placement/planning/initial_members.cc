@@ -8,6 +8,19 @@
 namespace remora::placement {
 namespace {
 
+// Data that is known to arrive may fill a store up to its limit for copies.
+constexpr uint64_t kMaxFillPercent = 100;
+
+absl::Status make_space_error(uint64_t data_bytes, const std::string& missing_stores) {
+  return absl::ResourceExhaustedError(
+      fmt::format("the image has {} MiB of allocated data, for which {} has space",
+                  divide_rounding_up(data_bytes, kMiB), missing_stores));
+}
+
+absl::Status make_third_copy_error(uint64_t data_bytes) {
+  return make_space_error(data_bytes, "no store in a third domain");
+}
+
 // A spare normally holds no data, so its weight only breaks ties. Otherwise hosts with few spares
 // would receive more copies than the others, and fill first.
 const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded_domains,
@@ -20,19 +33,26 @@ const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded
 
 absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
                                                            const HostView* first_host,
-                                                           bool spreads_over_zones) {
+                                                           bool spreads_over_zones,
+                                                           uint64_t data_bytes) {
   if (first_host != nullptr && !first_host->is_eligible()) {
     return absl::FailedPreconditionError(fmt::format("host '{}' {}, so it accepts no new volume",
                                                      first_host->name,
                                                      first_host->describe_ineligibility()));
   }
+  if (first_host != nullptr && first_host->choose_store(data_bytes, kMaxFillPercent) == nullptr)
+    return make_space_error(data_bytes, fmt::format("no store of host '{}'", first_host->name));
   std::vector<Addition> members;
   HostList member_hosts;
   DomainUsage domains;
   for (int index = 0; index < kCopyCount + kSpareCount; ++index) {
     const auto find_host = [&](HostPredicate is_in_zone) {
       if (index == 0 && first_host != nullptr) return first_host;
-      if (index < kCopyCount) return find_copy_host(hosts, domains.used, is_in_zone);
+      const auto accepts_copy = [&](const HostView& candidate) {
+        return is_in_zone(candidate) &&
+               (data_bytes == 0 || candidate.choose_store(data_bytes, kMaxFillPercent) != nullptr);
+      };
+      if (index < kCopyCount) return find_copy_host(hosts, domains.used, accepts_copy);
       const auto accepts_spare = [&](const HostView& candidate) {
         return is_in_zone(candidate) && candidate.has_space() &&
                std::ranges::count(member_hosts, &candidate) == 0;
@@ -46,16 +66,38 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
     if (host == nullptr) break;
     member_hosts.push_back(host);
     domains.add_member(*host);
-    members.push_back({host, host->choose_store(0)->id,
+    members.push_back({host,
+                       host->choose_store(index < kCopyCount ? data_bytes : 0, kMaxFillPercent)->id,
                        index < kCopyCount ? proto::ROLE_FULL : proto::ROLE_SPARE});
   }
   if (std::ssize(members) < kCopyCount) {
+    if (data_bytes != 0 && plan_initial_members(hosts, first_host, spreads_over_zones).ok())
+      return make_third_copy_error(data_bytes);
     return absl::FailedPreconditionError(
         fmt::format("a volume needs three hosts in distinct domains that are up, not draining and "
                     "below {}% full; found {}",
                     kAdmissionPercent, members.size()));
   }
   return members;
+}
+
+// Hosts that are down count with their last report, since the restore can wait for them.
+absl::Status check_restore_fits(const HostTable& hosts, const proto::VolumeRecord& record,
+                                uint64_t data_bytes) {
+  if (data_bytes == 0) return absl::OkStatus();
+  DomainSet domains;
+  for (const auto& [name, host] : hosts.get_hosts()) {
+    for (const StoreView& store : host.stores) {
+      uint64_t kept_bytes = store.live_bytes;
+      for (const proto::Member& member : record.members()) {
+        if (StoreId(member.store_id()) != store.id || !record.snapshots().empty()) continue;
+        kept_bytes -= std::min(kept_bytes, host.get_replica_bytes(ReplicaId(member.replica_id())));
+      }
+      if (!store.is_failed && kept_bytes + data_bytes <= store.copy_limit_bytes)
+        domains.insert(host.domain);
+    }
+  }
+  return std::ssize(domains) >= kCopyCount ? absl::OkStatus() : make_third_copy_error(data_bytes);
 }
 
 }  // namespace remora::placement

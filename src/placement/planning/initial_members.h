@@ -8,9 +8,16 @@
 
 namespace remora::placement {
 
-// Chooses a new volume's members. `first_host`, if not null, receives a full member.
+// Chooses a new volume's members. `first_host`, if not null, receives a full member. The stores
+// of the full members must have space for `data_bytes`.
 absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
                                                            const HostView* first_host,
-                                                           bool spreads_over_zones = false);
+                                                           bool spreads_over_zones = false,
+                                                           uint64_t data_bytes = 0);
+
+// Fails with kResourceExhausted unless stores in three domains have space for `data_bytes` that
+// replace the content of the volume.
+absl::Status check_restore_fits(const HostTable& hosts, const proto::VolumeRecord& record,
+                                uint64_t data_bytes);
 
 }  // namespace remora::placement

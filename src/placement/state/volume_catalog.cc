@@ -5,6 +5,7 @@
 #include "metadata/clones.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
+#include "metadata/snapshots.h"
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
@@ -148,12 +149,14 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   }
   if (const auto* parent = metadata::find_required_parent(volume.record))
     ++clone_counts_[parent->snapshot_id()];
+  reserved_sector_count_ += metadata::compute_reserved_bytes(volume.record) / kSectorBytes;
   hosts_.count_members(volume.record, 1);
 }
 
 void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
   const VolumeId id(record.id());
   volume_by_id_.erase(id);
+  reserved_sector_count_ -= metadata::compute_reserved_bytes(record) / kSectorBytes;
   if (const auto* parent = metadata::find_required_parent(record)) {
     if (--clone_counts_[parent->snapshot_id()] == 0) clone_counts_.erase(parent->snapshot_id());
   }

@@ -41,6 +41,10 @@ class VolumeCatalog {
   // Returns the hosts that hold a copy of another volume of the same VM.
   std::set<std::string> list_sibling_hosts(const proto::VolumeRecord& record) const;
 
+  // Returns the sum of metadata::compute_reserved_bytes(), which can exceed 64 bits.
+  double get_reserved_bytes() const {
+    return static_cast<double>(reserved_sector_count_) * kSectorBytes;
+  }
   // Returns the number of cached volumes that require the snapshot as their parent.
   int count_clones(uint64_t snapshot_id) const;
 
@@ -79,6 +83,7 @@ class VolumeCatalog {
   absl::flat_hash_map<std::string, VolumeIndex> volumes_by_vm_;  // By the attachment's UUID.
   std::map<VolumeId, DirectDestination> direct_destinations_;    // Until a later epoch is recorded.
   std::map<uint64_t, int> clone_counts_;                         // By snapshot id.
+  uint64_t reserved_sector_count_ = 0;
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
 };

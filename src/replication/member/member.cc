@@ -136,7 +136,8 @@ void Member::finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error, I
 // A spare leaves the same margin as a fill, so that it never stops the store's other volumes.
 bool Member::lacks_space() const {
   const StoreUsage usage = context_.store.get_usage();
-  return replica_.is_promoted() ? usage.is_nearly_full() : !usage.has_space_for_copies();
+  if (!replica_.is_promoted()) return !usage.has_space_for_copies();
+  return allowance_.is_exceeded(usage, replica_.estimate_live_bytes());
 }
 
 bool Member::record_activity(Instant now) {

@@ -163,7 +163,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
   session.is_complete &= !link.is_shed;
   session.has_answered_fill_order |= request.has_fill();
   link.is_reported_lost = link.is_abandoned = false;  // The store may have been readmitted.
-  link.is_nearly_full = report.is_nearly_full;
+  const bool was_nearly_full = std::exchange(link.is_nearly_full, report.is_nearly_full);
   link.append_window_bytes = report.append_window_bytes;
   session.report = std::move(report);
   session.is_heartbeat_running = false;
@@ -173,6 +173,8 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
       !session.has_applied_ends && record_.opened_epoch() == request.sender_epoch();
   if (!link.is_streaming() && !is_late_seal) {
     stream_.start_link(link);
+    stream_.handle_link_change();
+  } else if (link.is_nearly_full != was_nearly_full) {
     stream_.handle_link_change();
   }
   if (is_first_report) {

@@ -179,6 +179,7 @@ class PartialRemovalTest : public testing::Test,
 
  private:
   void handle_commit(Instant /*issue_time*/) override {}
+  void handle_nearly_full_member() override {}
   void handle_report() override { membership.advance(); }
   void handle_link_failure(MemberLink& /*link*/, const absl::Status& /*status*/) override {}
 };

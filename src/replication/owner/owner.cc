@@ -321,14 +321,19 @@ void Owner::handle_report() {
   if (is_serving()) closer_.retry_waiting_release();
 }
 
+// A failed member may be back soon, and a nearly full one may have space after its checkpoint.
+void Owner::reset_heartbeat_interval() {
+  heartbeat_interval_ = kReconnectDelay;
+  heartbeat_timer_.start(kReconnectDelay, [this] { send_heartbeats(); });
+}
+
 void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   if (has_reason(status, rpc::kEpochFenced)) return end_epoch(status);
   const bool is_full = absl::IsResourceExhausted(status);
   if (link.state != MemberLink::State::kFailed && !(is_full && link.is_nearly_full)) {
     spdlog::warn("volume {}: member on {} failed: {}", record_.name(), link.member.host(),
                  is_full ? "its store has no free space" : format_status(status));
-    heartbeat_interval_ = kReconnectDelay;
-    heartbeat_timer_.start(kReconnectDelay, [this] { send_heartbeats(); });
+    reset_heartbeat_interval();
   }
   if (link.state != MemberLink::State::kFailed) link.failure_time = host_.loop.get_time();
   link.state = MemberLink::State::kFailed;

@@ -105,6 +105,8 @@ class Owner final : public BlockReader,
   };
 
   void handle_commit(Instant issue_time) override;
+  void handle_nearly_full_member() override { reset_heartbeat_interval(); }
+  void reset_heartbeat_interval();
   void handle_report() override;
   void handle_link_failure(MemberLink& link, const absl::Status& status) override;
   bool has_started_guest() const override { return listener_.has_started_guest(); }

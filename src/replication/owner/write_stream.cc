@@ -108,8 +108,17 @@ void WriteStream::forget_members(MemberMask members) {
   }
 }
 
+MemberMask WriteStream::select_copies() const {
+  return links_.select(std::mem_fn(&MemberLink::is_streaming_copy)) & ~skipped_members_;
+}
+
+// Without a quorum that has space, no data is appended, but discards must still commit.
 void WriteStream::handle_link_change() {
-  is_member_missing_ = !links_.has_quorum(std::mem_fn(&MemberLink::is_streaming_copy));
+  const bool has_writable_quorum = links_.has_quorum(
+      [](const MemberLink& link) { return link.is_streaming() && !link.is_nearly_full; });
+  skipped_members_ =
+      has_writable_quorum ? links_.select(std::mem_fn(&MemberLink::is_nearly_full)) : 0;
+  is_member_missing_ = !links_.has_quorum(select_copies());
   for (const auto& link : links_) send_records(*link);
   advance_commit_point();
   if (!hedge_timer_.is_running() && commit_point_ < get_last_sequence()) schedule_hedge_check();
@@ -118,16 +127,14 @@ void WriteStream::handle_link_change() {
 // A late or unannounced spare keeps receiving, but another one is selected beside it.
 MemberMask WriteStream::select_spares() const {
   if (!is_member_missing_ && late_members_ == 0) return 0;
-  MemberMask quorum = ~late_members_ & links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
+  MemberMask quorum = ~late_members_ & select_copies();
   MemberMask spares = 0;
   for (const bool may_share_domain : {false, true}) {
     for (const auto& link : links_) {
       if (!link->is_streaming() || !link->is_standby()) continue;
       if (links_.has_quorum(quorum)) return spares;
       if (!may_share_domain && (link->domain_members & quorum) != 0) continue;
-      // Without a quorum that has space, no data is appended, but discards must still commit.
-      if (link->is_nearly_full && links_.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)))
-        continue;
+      if ((skipped_members_ & link->bit) != 0) continue;
       spares |= link->bit;
       quorum |= link->bit & ~late_members_;
     }
@@ -160,17 +167,19 @@ bool WriteStream::may_hold_frame(const MemberLink& link) const {
 void WriteStream::send_records(MemberLink& link) {
   if (!is_receiving(link)) return;
   MemberLink::Session& session = link.session;
-  if (link.is_standby() || session.next_sequence < first_sequence_) {
+  const bool is_skipped = (skipped_members_ & link.bit) != 0;
+  if (link.is_standby() || is_skipped || session.next_sequence < first_sequence_) {
     session.next_sequence = std::max(session.next_sequence, commit_point_ + 1);
   }
-  while (session.next_sequence <= get_last_sequence() &&
-         session.unanswered_count < kMaxUnansweredCount &&
+  Sequence end = is_skipped ? session.next_sequence : get_last_sequence() + 1;
+  while (end <= get_last_sequence() && get_entry(end).data.size() == 0) ++end;
+  while (session.next_sequence < end && session.unanswered_count < kMaxUnansweredCount &&
          session.unanswered_bytes < kMaxUnansweredBytes) {
-    send_batch(link);
+    send_batch(link, end);
   }
 }
 
-void WriteStream::send_batch(MemberLink& link) {
+void WriteStream::send_batch(MemberLink& link, Sequence end) {
   const auto append_to_body = [this](Bytes bytes) {
     batch_body_.insert(batch_body_.end(), bytes.begin(), bytes.end());
   };
@@ -183,7 +192,7 @@ void WriteStream::send_batch(MemberLink& link) {
     batch.is_timed = session.is_timing_append = true;
     link.timed_append_time = loop_.get_time();
   }
-  for (; session.next_sequence <= get_last_sequence() && batch.cost_bytes < kMaxBatchBytes;
+  for (; session.next_sequence < end && batch.cost_bytes < kMaxBatchBytes;
        ++session.next_sequence) {
     const Entry& entry = get_entry(session.next_sequence);
     append_to_body(entry.record.encode());
@@ -228,7 +237,6 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
     link.session.min_timed_latency =
         std::min(link.session.min_timed_latency, link.session.last_timed_latency);
   }
-  link.is_nearly_full = reply->is_nearly_full != 0;
   if (reply->is_shared != 0) share_.record_sharing();
   const Sequence last = batch.first_sequence + (batch.record_count - 1);
   REMORA_CHECK_LE(last, get_last_sequence());
@@ -236,6 +244,11 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
   for (Sequence sequence = std::max(batch.first_sequence, commit_point_ + 1); sequence <= last;
        ++sequence) {
     get_entry(sequence).acknowledged |= link.bit;
+  }
+  const bool is_nearly_full = reply->is_nearly_full != 0;
+  if (std::exchange(link.is_nearly_full, is_nearly_full) != is_nearly_full) {
+    if (is_nearly_full) listener_.handle_nearly_full_member();
+    return handle_link_change();
   }
   send_records(link);
   advance_commit_point();
@@ -271,7 +284,7 @@ void WriteStream::discard_entries() {
   // Over the limit everything committed goes, so that a slow member gets few large gaps.
   if (entries_.size() <= kMaxEntryCount && entry_bytes_ <= kMaxEntryBytes) {
     for (const auto& link : links_) {
-      if (link->is_streaming() && !link->is_standby() &&
+      if (link->is_streaming_copy() && (skipped_members_ & link->bit) == 0 &&
           link->session.next_sequence >= first_sequence_) {
         first_needed = std::min(first_needed, link->session.next_sequence);
       }
@@ -305,7 +318,7 @@ void WriteStream::check_for_late_members() {
     return link.is_streaming() && link.is_counted() &&
            link.session.acknowledged_sequence >= hedge_check_sequence_;
   });
-  const MemberMask copies = links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
+  const MemberMask copies = select_copies();
   const bool is_late = !links_.has_quorum(static_cast<MemberMask>(answered & copies));
   // If most members are slow, the cause is overload, to which hedging would add. A member is then
   // late only once it has stayed behind the others for a further delay.

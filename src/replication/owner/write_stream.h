@@ -19,6 +19,7 @@ class WriteStream {
     virtual ~Listener() = default;
     // The commit point advanced. Three hosts accepted a request sent at or after `issue_time`.
     virtual void handle_commit(Instant issue_time) = 0;
+    virtual void handle_nearly_full_member() = 0;  // After its reply to an append.
     virtual void handle_link_failure(MemberLink& link, const absl::Status& status) = 0;
   };
 
@@ -84,13 +85,14 @@ class WriteStream {
   static_assert(sizeof(Batch) == 16, "a larger one would make its completion allocate");
 
   Entry& get_entry(Sequence sequence) { return entries_[sequence - first_sequence_]; }
+  MemberMask select_copies() const;  // The members other than spares that receive every record.
   // Returns the fewest spares that complete a quorum, preferably in other domains than its copies.
   MemberMask select_spares() const;
   bool is_receiving(const MemberLink& link) const;
   // Returns whether a frame to `link` may wait for later ones, because no commit needs it.
   bool may_hold_frame(const MemberLink& link) const;
   void send_records(MemberLink& link);
-  void send_batch(MemberLink& link);
+  void send_batch(MemberLink& link, Sequence end);
   void handle_reply(MemberLink& link, Batch batch, const absl::Status& status, Bytes body);
   void advance_commit_point();
   void discard_entries();
@@ -118,6 +120,8 @@ class WriteStream {
   uint64_t uncommitted_bytes_ = 0;
 
   bool is_member_missing_ = false;
+  // Nearly full members receive no data while the others make a quorum, so that they stop growing.
+  MemberMask skipped_members_ = 0;
   MemberMask late_members_ = 0;  // At the last check. Empty if three copies had answered.
   bool are_most_slow_ = false;   // At the last check, one spare could not have completed a quorum.
   Sequence hedge_check_sequence_;  // Members that have not acknowledged it at the check are late.

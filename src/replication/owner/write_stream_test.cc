@@ -117,6 +117,7 @@ class WriteStreamTest : public testing::Test, private WriteStream::Listener {
 
  private:
   void handle_commit(Instant /*issue_time*/) override {}
+  void handle_nearly_full_member() override {}
   void handle_link_failure(MemberLink& link, const absl::Status& status) override {
     ADD_FAILURE() << link.member.host() << ": " << status;
   }

@@ -1,0 +1,93 @@
+"""The limit on overcommit, and the isolation of volumes from one that outgrows its stores."""
+
+import json
+import random
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.integration.test_backup import start_command
+from tests.integration.test_metrics import wait_for_values
+from tests.integration.test_space import write_until_stalled
+from tests.support.cluster import KIB, MIB, CommandError
+from tests.support.guest import Guest, create_filled_guest, is_command_complete, run_tool
+from tests.support.volume import Volume
+from tests.support.waiting import TIMEOUT_S
+
+
+def assert_exhausted(cluster, command, message):
+    with start_command(cluster, command) as process:
+        error = json.loads(process.communicate(timeout=TIMEOUT_S)[0])["error"]
+    assert error["code"] == "resource_exhausted" and re.search(message, error["message"]), error
+
+
+@pytest.mark.cluster(nodes=6, capacity="250MiB", max_overcommit=1)
+def test_every_command_that_reserves_space_obeys_the_limit(cluster):
+    """Six stores hold three copies of 400 MiB."""
+    assert_exhausted(cluster, "volume create big --size 201MiB", "and a store holds 200 MiB")
+    Volume(cluster, "db", 100 * MIB)
+    cluster.run("snapshot create db@s0")
+    Volume(cluster, "other", 150 * MIB)
+    for command in ("volume create new --size 51MiB", "volume clone db@s0 new",
+                    "volume resize other --size 201MiB", "snapshot create db@s1"):
+        assert_exhausted(cluster, command, "max_overcommit=1: .* the cluster holds 400 MiB")
+    cluster.run("volume resize other --size 200MiB")
+    status = cluster.run("status")
+    assert (status["overcommit"], status["max_overcommit"]) == (1, 1)
+    wait_for_values(cluster, "placement", "cluster_overcommit_ratio", [1])
+    cluster.run("volume limit other --iops 100")
+    cluster.run("snapshot delete db@s0")
+    cluster.run("volume create new --size 100MiB")
+
+
+@pytest.mark.cluster(nodes=3, capacity="250MiB", max_overcommit=2)
+def test_concurrent_commands_together_obey_the_limit(cluster):
+    def try_creation(index):
+        try:
+            return bool(cluster.run(f"volume create v{index} --size 100MiB"))
+        except CommandError:
+            return False
+
+    with ThreadPoolExecutor(16) as executor:
+        assert sum(executor.map(try_creation, range(16))) == 4
+
+
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_image_that_cannot_fit_is_refused_before_the_copy(cluster, tmp_path):
+    guest = create_filled_guest(cluster, 48 * MIB)
+    guest.volume.run("detach")
+    path = tmp_path / "image.raw"
+    path.write_bytes(random.Random(1).randbytes(MIB) * 128)
+    run_tool("qemu-img", "convert", "-O", "qcow2", path, tmp_path / "image.qcow2")
+    for command in (f"import new {path}", f"import new {tmp_path}/image.qcow2",
+                    f"restore new {path}", f"restore db {path} --overwrite"):
+        assert_exhausted(cluster, f"volume {command} --host host0", "128 MiB of allocated data")
+    assert len(cluster.run("volume list")["volumes"]) == 1
+    guest.connect(guest.volume.attach("host0"))
+    guest.check_content()
+    guest.volume.run("detach")
+
+    with path.open("r+b") as file:
+        file.truncate(64 * MIB)
+        file.truncate(1024 * MIB)
+    cluster.run(f"volume restore db {path} --overwrite --host host0")
+
+
+@pytest.mark.parametrize("host_count", [
+    pytest.param(count, marks=pytest.mark.cluster(nodes=count, capacity="256MiB",
+                                                  replacement_delay=600)) for count in (3, 5)])
+def test_overwrites_continue_beside_a_volume_that_has_filled_the_stores(cluster, host_count):
+    neighbours = [create_filled_guest(cluster, 16 * MIB, f"neighbour{index}")
+                  for index in range(host_count - 1)]
+    guest = Guest(Volume(cluster, "db", 1024 * MIB))
+    _, cookie = write_until_stalled(guest)
+    generator = random.Random(1)
+    for _ in range(4):
+        for neighbour in neighbours:
+            for _ in range(64):
+                neighbour.write(generator.randrange(0, 16 * MIB, 64 * KIB), 64 * KIB)
+    if host_count == 3:
+        assert not is_command_complete(guest.handle, cookie)
+    for neighbour in neighbours:
+        neighbour.check_content()
