@@ -15,6 +15,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [copy-rate](copy-rate.md): Feedback control of the copy rate, and fair shares of a store.
 - [copy-control](copy-control.md): Controlling copies in windows of 5 ms.
 - [local-reads](local-reads.md): Keeping reads local beside a long tail.
+- [clones](clones.md): A parent reference and one cache per host.
 - [snapshot-protocol](snapshot-protocol.md): Taking a snapshot of one instant.
 - [volume-resize](volume-resize.md): Growing a volume that is in use.
 - [witnesses](witnesses.md): Membership changes that need no trust in etcd.
@@ -52,6 +53,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [zones](zones.md): Letting all copies follow a VM that moves far away.
 - [maintenance-and-balance](maintenance-and-balance.md): Maintenance grants, patch plans, admission and balance.
 - [step-pacing](step-pacing.md): The latency of commands during many drains.
+- [space-allowance](space-allowance.md): A limit on overcommit, and who waits in a full store.
 - [overfull-cluster](overfull-cluster.md): A cluster that is fuller than the sizing rule allows.
 - [fleet-simulation](fleet-simulation.md): The first, accelerated fleet simulation.
 - [patch-cycles](patch-cycles.md): Its replacement: patch cycles on a virtual clock.

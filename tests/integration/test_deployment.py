@@ -55,6 +55,7 @@ def test_cluster_grows_under_load_and_survives_the_loss_of_a_metadata_machine(de
 
     reader = Cluster(deployment.issue("client alice --role read-only"))
     assert reader.run("volume show db")["owner"] == "host3"
+    assert reader.run("status")["max_overcommit"] == 1
     with pytest.raises(CommandError, match='"alice" has role read-only'):
         reader.run("volume detach db")
 
