@@ -13,9 +13,8 @@ void add_volume_counts(MetricSet& metrics, const proto::ClusterStatus& cluster) 
   metrics.add_gauge("cluster_overcommit_ratio",
                     "Fully written volumes and snapshots per usable capacity.",
                     cluster.overcommit());
-  if (cluster.has_max_overcommit())
-    metrics.add_gauge("cluster_max_overcommit_ratio", "The limit of that ratio.",
-                      cluster.max_overcommit());
+  metrics.add_gauge("cluster_max_overcommit_ratio", "The limit of that ratio, or 0 without one.",
+                    cluster.max_overcommit());
   metrics.add_gauge("cluster_attached_volumes", "Volumes that a guest has attached.",
                     cluster.attached_volume_count());
   metrics.add_gauge("cluster_critical_volumes", "Volumes with a critical condition.",
