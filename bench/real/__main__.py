@@ -66,6 +66,8 @@ def add_rig_options(parser: argparse.ArgumentParser) -> None:
     add("--distribution", choices=("zipf", "uniform"), default="zipf",
         help="of the database's writes (default: zipf)")
     add("--frontend", choices=("nbd", "vhost-user-blk"), default="nbd")
+    add("--mode", choices=("first-write", "prepared", "unprepared"), default="first-write",
+        help="of the switchovers, as in `remora-bench drain` (default: first-write)")
     add("--flash-model", choices=("on", "off"), default="on",
         help="`off` completes device requests at once")
     add("--zone-round-trip", type=float, default=0, metavar="MS",

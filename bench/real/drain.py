@@ -148,7 +148,8 @@ class RigDrain:
         options = self.options
         generator = Generator(make_pinned_command(self._get_preparation_cores(), make_command(
             options.generator,
-            f"drain --interactive --json --quiet --mode first-write --concurrent-migrations 8 "
+            f"drain --interactive --json --quiet --mode {options.mode} "
+            "--concurrent-migrations 8 "
             f"--size {self.shape.get_database_bytes()} --write-rate {options.write_rate} "
             f"--distribution {options.distribution} "
             f"--uniform-reads --read-rate {options.write_rate * READS_PER_WRITE} "
