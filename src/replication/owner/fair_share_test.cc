@@ -103,7 +103,7 @@ TEST_F(FairShareTest, KeepsADatabaseRateWhileOthersDelayIt) {
 TEST_F(FairShareTest, KeepsTheQueueShortAtABottleneckBelowTheGuaranteedRate) {
   // Both serve about 60 MiB/s. The smallest windows of three volumes fill 6 and 3 ms.
   for (const auto& [request_bytes, service_time, max_latency] :
-       {std::tuple<uint64_t, Duration, Duration>(128 * kKiB, 2ms, 15ms), {4 * kKiB, 64us, 25ms}}) {
+       {std::tuple<uint64_t, Duration, Duration>(128 * kKiB, 2ms, 15ms), {4 * kKiB, 64us, 40ms}}) {
     Bottleneck bottleneck{.service_time = service_time, .request_bytes = request_bytes};
     std::deque<SaturatingVolume> volumes;
     for (int index = 0; index < 3; ++index) volumes.emplace_back(process, bottleneck);

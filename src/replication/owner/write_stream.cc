@@ -308,9 +308,13 @@ void WriteStream::start_hedge_timer() {
 }
 
 bool WriteStream::are_others_silent(MemberMask answered) {
-  return answered != 0 && commit_point_ < get_last_sequence() &&
-         loop_.get_time() >=
-             std::max(commit_time_, get_entry(commit_point_ + 1).issue_time) + kSilenceTimeout;
+  const Instant now = loop_.get_time();
+  if (answered == 0) commit_time_ = now;  // The silence counts from the first answer.
+  const MemberMask spares = links_.select(
+      [](const MemberLink& link) { return link.is_streaming() && link.is_standby(); });
+  return commit_point_ < get_last_sequence() &&
+         links_.has_quorum(static_cast<MemberMask>(answered | spares)) &&
+         now >= std::max(commit_time_, get_entry(commit_point_ + 1).issue_time) + kSilenceTimeout;
 }
 
 void WriteStream::check_for_late_members() {
