@@ -87,6 +87,26 @@ TEST_F(SegmentRecyclerTest, DropsABatchWhoseExternalDataIsMissing) {
   expect_all_blocks_readable();
 }
 
+TEST_F(SegmentRecyclerTest, BatchOfManyExtentsIsDurableAfterOneSync) {
+  constexpr uint64_t kRecordCount = 50;
+  age_store();
+  const uint64_t synced_write_count = disk.get_counters().synced_write_count;
+  const uint64_t recycled_bytes = store->get_activity().recycled_bytes;
+  uint64_t durable_count = 0;
+  for (uint64_t block = 0; block < kRecordCount; ++block) {
+    ASSERT_EQ(append_record(get_replica(), make_header(block, 1, RecordKind::kData),
+                            [&](IoError) { ++durable_count; }),
+              IoError::kNone);
+    versions[BlockIndex(block)] = ++last_sequence;
+  }
+  ASSERT_TRUE(scheduler.run_until([&] { return durable_count == kRecordCount; }));
+  EXPECT_GT(store->get_activity().recycled_bytes - recycled_bytes, kRecordCount * kBlockBytes / 2);
+  EXPECT_LE(disk.get_counters().synced_write_count - synced_write_count, 2);
+  restart();
+  get_replica().commit(kEpoch, last_sequence);
+  expect_all_blocks_readable();
+}
+
 TEST_F(SegmentRecyclerTest, SlowReadKeepsItsBlockFromReuse) {
   age_store();
   disk.get_options().latency = {1h, 1h};

@@ -54,13 +54,12 @@ IoError Device::record_result(IoError error) {
 
 void Device::write(Address address, Buffer buffer, Disk::Durability durability,
                    Disk::Completion done) {
-  submit_write({address, std::move(buffer), durability,
-                /*checks_map=*/durability == Disk::Durability::kSynced, std::move(done)});
+  submit_write({address, std::move(buffer), durability, /*is_batch_part=*/false, std::move(done)});
 }
 
-void Device::write_batch_part(Address address, Buffer buffer, Disk::Completion done) {
-  submit_write({address, std::move(buffer), Disk::Durability::kSynced, /*checks_map=*/false,
-                std::move(done)});
+void Device::write_batch_part(Address address, Buffer buffer, Disk::Durability durability,
+                              Disk::Completion done) {
+  submit_write({address, std::move(buffer), durability, /*is_batch_part=*/true, std::move(done)});
 }
 
 void Device::submit_write(Write write) {
@@ -68,7 +67,7 @@ void Device::submit_write(Write write) {
   activity_.written_bytes += write.buffer.size();
   disk_requests_.record_start();
   const WriteSlot slot = writes_.insert(
-      {write.address, write.buffer, write.durability, write.checks_map, std::move(write.done)});
+      {write.address, write.buffer, write.durability, write.is_batch_part, std::move(write.done)});
   disk_.write(
       write.address.value() * kBlockBytes, std::move(write.buffer), write.durability,
       lifetime_.guard([this, slot](IoError error) { finish_write(writes_.remove(slot), error); }));
@@ -76,7 +75,7 @@ void Device::submit_write(Write write) {
 
 void Device::finish_write(Write write, IoError error) {
   count_completion();
-  if (write.checks_map) detect_deleted_map();
+  if (write.durability == Disk::Durability::kSynced && !write.is_batch_part) detect_deleted_map();
   if (error != IoError::kNoSpace || !waits_for_space_) return write.done(record_result(error));
   blocked_writes_.push_back(std::move(write));
   if (retry_timer_.is_running()) return;
@@ -88,7 +87,9 @@ void Device::finish_write(Write write, IoError error) {
 }
 
 bool Device::has_blocked_synced_write() const {
-  return std::ranges::count(blocked_writes_, Disk::Durability::kSynced, &Write::durability) > 0;
+  return std::ranges::any_of(blocked_writes_, [](const Write& write) {
+    return write.is_batch_part || write.durability == Disk::Durability::kSynced;
+  });
 }
 
 void Device::read_in_background(Address address, const Buffer& buffer, Disk::Completion done) {

@@ -48,7 +48,7 @@ class Device {
   void set_full_map_listener(Callback<void()> listener) {
     full_map_listener_ = std::move(listener);
   }
-  bool has_blocked_synced_write() const;
+  bool has_blocked_synced_write() const;  // Or one of a batch.
   // `listener` runs periodically while a write waits for space.
   void set_blocked_write_listener(Callback<void()> listener) {
     blocked_write_listener_ = std::move(listener);
@@ -81,8 +81,9 @@ class Device {
   }
 
   void write(Address address, Buffer buffer, Disk::Durability durability, Disk::Completion done);
-  // One of a batch's synced writes. The caller calls detect_deleted_map() after the last.
-  void write_batch_part(Address address, Buffer buffer, Disk::Completion done);
+  // One of a batch's writes. The caller calls detect_deleted_map() after the last.
+  void write_batch_part(Address address, Buffer buffer, Disk::Durability durability,
+                        Disk::Completion done);
 
   // As read() and an unsynced write(), but through the BackgroundQueue.
   void read_in_background(Address address, const Buffer& buffer, Disk::Completion done);
@@ -119,7 +120,7 @@ class Device {
     Address address;
     Buffer buffer;
     Disk::Durability durability{};
-    bool checks_map = false;
+    bool is_batch_part = false;
     Disk::Completion done;
   };
   using WriteSlot = SlotPool<Write>::Slot;

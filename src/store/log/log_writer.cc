@@ -205,22 +205,28 @@ void LogWriter::submit_batches() {
 void LogWriter::write_batch(Batch& batch) {
   batch.header.durable_position = durable_position_;
   encode_batch_header(batch.header, batch.buffer.bytes().first(kBlockBytes));
-  const auto done = [this, position = batch.header.position](IoError error) {
-    if (error == IoError::kNone) handle_completed_write(position);
-  };
+  const auto durability =
+      batch.needs_sync() ? Disk::Durability::kVolatile : Disk::Durability::kSynced;
   device_.write_batch_part(batch.header.address,
                            batch.buffer.slice(0, (1 + batch.header.data_block_count) * kBlockBytes),
-                           done);
+                           durability, make_completion(batch.header.position));
   for (const auto& [address, first_index, block_count] : batch.external_extents) {
     device_.write_batch_part(
         address, batch.external_buffer.slice(first_index * kBlockBytes, block_count * kBlockBytes),
-        done);
+        durability, make_completion(batch.header.position));
   }
 }
 
-void LogWriter::handle_completed_write(uint64_t position) {
+Disk::Completion LogWriter::make_completion(uint64_t position) {
+  return [this, position](IoError error) {
+    if (error == IoError::kNone) handle_completed_request(position);
+  };
+}
+
+void LogWriter::handle_completed_request(uint64_t position) {
   Batch& batch = batches_[position - durable_position_];
-  ++batch.completed_write_count;
+  if (++batch.completed_request_count == batch.count_writes() && batch.needs_sync())
+    return device_.sync(make_completion(position));
   if (!batch.is_durable()) return;
   device_.detect_deleted_map();
   if (device_.is_failed()) return;

@@ -47,6 +47,9 @@ class LogWriter {
   Bytes find_pending_block(Address address) const;
 
  private:
+  // A device merges the flushes of concurrent synced writes, but a file may get only this many.
+  static constexpr size_t kMaxSyncedWriteCount = 16;
+
   struct ExternalExtent {
     Address address;
     uint64_t first_index = 0;  // Of its blocks in `external_buffer`.
@@ -58,10 +61,13 @@ class LogWriter {
     Buffer external_buffer;
     std::pmr::vector<ExternalExtent> external_extents;
     uint64_t external_block_count = 0;
-    size_t completed_write_count = 0;
+    size_t completed_request_count = 0;
 
     uint64_t count_data_blocks() const { return header.data_block_count + external_block_count; }
-    bool is_durable() const { return completed_write_count == 1 + external_extents.size(); }
+    size_t count_writes() const { return 1 + external_extents.size(); }
+    // True if one sync follows the writes, instead of each being synced.
+    bool needs_sync() const { return count_writes() > kMaxSyncedWriteCount; }
+    bool is_durable() const { return completed_request_count == count_writes() + needs_sync(); }
     void add_external_data(Address address, Bytes data);
   };
   struct Waiter {
@@ -77,7 +83,8 @@ class LogWriter {
   void schedule_processing();
   void submit_batches();
   void write_batch(Batch& batch);
-  void handle_completed_write(uint64_t position);
+  Disk::Completion make_completion(uint64_t position);
+  void handle_completed_request(uint64_t position);
   void complete_waiters(std::pmr::deque<Waiter>& waiters);
 
   Device& device_;
