@@ -88,6 +88,8 @@ class PageStorageTest : public testing::Test {
       rows = {};
       REMORA_RETURN_IF_ERROR(rows.load_rows(reader, checkpoint.number(), 0));
       auto log = std::make_unique<PageLog>();
+      REMORA_RETURN_IF_ERROR(log->load_directory_groups(reader));
+      REMORA_RETURN_IF_ERROR(log->load_directory_journal(reader));
       REMORA_RETURN_IF_ERROR(log->load_checkpoint(reader, checkpoint));
       storage = PageStorage(kGeometry);
       storage.restore_checkpoint(std::move(log), checkpoint);

@@ -153,7 +153,10 @@ void fuzz_page_block(std::string_view input) {
 void fuzz_page_directory(std::string_view input) {
   const RowKey key{Table::kDirectoryGroup, kKey, 1};
   SingleRowReader reader = make_reader(key, parse_message<proto::PageDirectoryGroup>(input));
-  PageDirectory().load_rows(reader).IgnoreError();
+  PageDirectory directory;
+  directory.load_groups(reader).IgnoreError();
+  directory.load_journal(reader).IgnoreError();
+  directory.replay_journal();
 }
 
 // The first byte selects the parser.

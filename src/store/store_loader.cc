@@ -20,12 +20,6 @@ absl::Status read_checkpoint(MapReader& reader, uint64_t max_segment_count,
   return status;
 }
 
-absl::Status read_page_log(MapReader& reader, PageLog& page_log) {
-  proto::StoreCheckpoint header;
-  REMORA_RETURN_IF_ERROR(read_row(reader, {Table::kCheckpoint}, header));
-  return page_log.load_checkpoint(reader, header);
-}
-
 absl::Status check_pairing(const proto::Superblock& superblock,
                            const proto::StoreCheckpoint& checkpoint) {
   // A format clears the map database first, so no crash leads here. Each part may be intact.
@@ -63,27 +57,43 @@ StoreLoader::StoreLoader(EventLoop& loop, Disk& disk, MapDatabase& database,
 }
 
 void StoreLoader::load_checkpoint(const absl::StatusOr<proto::Superblock>& superblock) {
-  // In a large store, each takes about a second.
-  std::array<MapDatabase::ReadJob, 2> jobs{
+  PageLog& page_log = *store_.checkpoint.page_log;
+  // In a large store, each takes over a second.
+  std::array<MapDatabase::ReadJob, 3> jobs{
       [this](MapReader& reader) {
-        checkpoint_status_ =
-            read_checkpoint(reader, disk_bytes_ / kMinSegmentBytes, store_.checkpoint);
-        return absl::OkStatus();
+        return read_checkpoint(reader, disk_bytes_ / kMinSegmentBytes, store_.checkpoint);
       },
-      [this](MapReader& reader) {
-        page_log_status_ = read_page_log(reader, *store_.checkpoint.page_log);
-        return absl::OkStatus();
-      }};
+      std::bind_front(&PageLog::load_directory_groups, &page_log),
+      std::bind_front(&PageLog::load_directory_journal, &page_log)};
   run_in_parallel(
       jobs,
-      [this](MapDatabase::ReadJob& job, const auto& finish) {
-        device_.read_map(std::move(job), [finish](IoError) { finish(); });
+      [this](MapDatabase::ReadJob& job, const auto& finish) { run_job(std::move(job), finish); },
+      [this, superblock] { load_page_log(superblock); });
+}
+
+void StoreLoader::load_page_log(const absl::StatusOr<proto::Superblock>& superblock) {
+  const auto check_and_scan_log = [this, superblock] {
+    absl::Status checkpoint_status;
+    for (const absl::Status& job_status : job_statuses_) checkpoint_status.Update(job_status);
+    const absl::Status status = check_store(superblock, checkpoint_status);
+    status.ok() ? scan_log() : finish_loading(status);
+  };
+  if (!std::ranges::all_of(job_statuses_, &absl::Status::ok)) return check_and_scan_log();
+  run_job(
+      [this](MapReader& reader) {
+        return store_.checkpoint.page_log->load_checkpoint(reader, store_.checkpoint.header);
       },
-      [this, superblock] {
-        checkpoint_status_.Update(page_log_status_);
-        const absl::Status status = check_store(superblock, checkpoint_status_);
-        status.ok() ? scan_log() : finish_loading(status);
-      });
+      check_and_scan_log);
+}
+
+// A job's failure must not take the device out of service, which would reject the others.
+void StoreLoader::run_job(MapDatabase::ReadJob job, Callback<void()> done) {
+  device_.read_map(
+      [job = std::move(job), &status = job_statuses_.emplace_back()](MapReader& reader) mutable {
+        status = job(reader);
+        return absl::OkStatus();
+      },
+      [done = std::move(done)](IoError) mutable { done(); });
 }
 
 absl::Status StoreLoader::check_store(const absl::StatusOr<proto::Superblock>& superblock,

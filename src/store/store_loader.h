@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "store/format/resident_rows.h"
 #include "store/log/log_scanner.h"
 #include "store/page_log/page_log.h"
@@ -32,6 +34,8 @@ class StoreLoader {
 
  private:
   void load_checkpoint(const absl::StatusOr<proto::Superblock>& superblock);
+  void load_page_log(const absl::StatusOr<proto::Superblock>& superblock);
+  void run_job(MapDatabase::ReadJob job, Callback<void()> done);
   absl::Status check_store(const absl::StatusOr<proto::Superblock>& superblock,
                            const absl::Status& checkpoint_status);
   absl::Status check_geometry();
@@ -43,9 +47,8 @@ class StoreLoader {
   const StoreOptions& options_;
   ResultCallback<LoadedStore> done_;
   LoadedStore store_;
-  // With `store_.checkpoint`, these two belong to the read jobs.
-  absl::Status checkpoint_status_;
-  absl::Status page_log_status_;
+  // In the order of the jobs' start. An element and `store_.checkpoint` belong to a running job.
+  std::deque<absl::Status> job_statuses_;
   std::optional<LogScanner> scanner_;
 };
 

@@ -20,6 +20,8 @@ inline absl::Status write_pages_as_rows(MapReader& reader, MapBatch& batch) {
   ResidentRows rows;
   REMORA_RETURN_IF_ERROR(rows.load_rows(reader, checkpoint.number(), UINT32_MAX));
   auto log = std::make_unique<PageLog>();
+  REMORA_RETURN_IF_ERROR(log->load_directory_groups(reader));
+  REMORA_RETURN_IF_ERROR(log->load_directory_journal(reader));
   REMORA_RETURN_IF_ERROR(log->load_checkpoint(reader, checkpoint));
   PageStorage storage({.segment_blocks = 1, .segment_count = UINT32_MAX});
   storage.restore_checkpoint(std::move(log), checkpoint);

@@ -53,35 +53,52 @@ PageDirectory::GroupKey PageDirectory::get_group_key(uint64_t key) {
   return {key >> 32U, static_cast<uint32_t>(key) / kGroupSize};
 }
 
-absl::Status PageDirectory::load_rows(MapReader& reader) {
+absl::Status PageDirectory::load_groups(MapReader& reader) {
   proto::PageDirectoryGroup row;
-  REMORA_RETURN_IF_ERROR(
-      scan_table(reader, Table::kDirectoryGroup, std::nullopt, row, [&](const RowKey& key) {
-        Group& group = find_or_add_group({key.owner, key.index});
-        group.row_checkpoint_number = row.checkpoint_number();
-        return std::in_range<GroupIndex>(key.index) && decode_locations(row, group.locations)
-                   ? absl::OkStatus()
-                   : make_malformed_row_error(key);
-      }));
-  proto::PageDirectoryJournal journal;
-  return scan_table(reader, Table::kDirectoryJournal, 0, journal,
-                    [&](const RowKey& key) { return replay_journal(key, journal); });
+  return scan_table(reader, Table::kDirectoryGroup, std::nullopt, row, [&](const RowKey& key) {
+    Group& group = find_or_add_group({key.owner, key.index});
+    group.row_checkpoint_number = row.checkpoint_number();
+    return std::in_range<GroupIndex>(key.index) && decode_locations(row, group.locations)
+               ? absl::OkStatus()
+               : make_malformed_row_error(key);
+  });
 }
 
-absl::Status PageDirectory::replay_journal(const RowKey& row_key,
-                                           const proto::PageDirectoryJournal& journal) {
-  if (journal.key_differences_size() != journal.locations_size())
-    return make_malformed_row_error(row_key);
-  const uint64_t checkpoint_number = journal_numbers_.emplace_back(row_key.index);
-  uint64_t key = 0;
-  for (int index = 0; index < journal.locations_size(); ++index) {
-    key += journal.key_differences(index);
-    Group& group = find_or_add_group(get_group_key(key));
-    if (group.row_checkpoint_number >= checkpoint_number) continue;
-    group.locations.at(get_group_offset(key)) = journal.locations(index);
-    mark_dirty(get_group_key(key), group, checkpoint_number);
-  }
+// In the order of the rows, each change would miss the processor's cache twice.
+absl::Status PageDirectory::load_journal(MapReader& reader) {
+  proto::PageDirectoryJournal journal;
+  REMORA_RETURN_IF_ERROR(
+      scan_table(reader, Table::kDirectoryJournal, 0, journal, [&](const RowKey& row_key) {
+        if (journal.key_differences_size() != journal.locations_size())
+          return make_malformed_row_error(row_key);
+        const auto row_index = static_cast<uint32_t>(journal_numbers_.size());
+        journal_numbers_.push_back(row_key.index);
+        uint64_t key = 0;
+        for (int index = 0; index < journal.locations_size(); ++index) {
+          key += journal.key_differences(index);
+          loaded_journal_.push_back({key, row_index, journal.locations(index)});
+        }
+        return absl::OkStatus();
+      }));
+  std::ranges::sort(loaded_journal_, {}, [](const JournalEntry& entry) {
+    return (__uint128_t{entry.key} << 64U) | entry.row_index;
+  });
   return absl::OkStatus();
+}
+
+void PageDirectory::replay_journal() {
+  GroupKey group_key;
+  Group* group = nullptr;
+  for (const auto& [key, row_index, location] : std::exchange(loaded_journal_, {})) {
+    if (group == nullptr || group_key != get_group_key(key))
+      group = &find_or_add_group(group_key = get_group_key(key));
+    const uint64_t checkpoint_number = journal_numbers_[row_index];
+    if (group->row_checkpoint_number >= checkpoint_number) continue;
+    group->locations.at(get_group_offset(key)) = location;
+    mark_dirty(group_key, *group, checkpoint_number);
+    dirty_groups_.back().first = std::min(dirty_groups_.back().first, checkpoint_number);
+  }
+  std::ranges::sort(dirty_groups_);
 }
 
 void PageDirectory::visit_locations(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "base/priority_mutex.h"
 #include "store/format/map_rows.h"
@@ -26,7 +27,10 @@ class PageDirectory {
   };
   using Locations = absl::InlinedVector<PageLocation, 4>;
 
-  absl::Status load_rows(MapReader& reader);
+  // The first two may run concurrently, and the third follows both.
+  absl::Status load_groups(MapReader& reader);
+  absl::Status load_journal(MapReader& reader);
+  void replay_journal();
   // Calls `visit` with the values of all locations, in parts.
   void visit_locations(absl::FunctionRef<void(std::span<const uint32_t>)> visit) const;
 
@@ -47,11 +51,16 @@ class PageDirectory {
     std::array<uint32_t, kGroupSize> locations{};  // Other threads load them atomically.
   };
 
+  struct JournalEntry {
+    uint64_t key = 0;
+    uint32_t row_index = 0;  // In `journal_numbers_`.
+    uint32_t location = 0;
+  };
+
   static GroupKey get_group_key(uint64_t key);
   static size_t get_group_offset(uint64_t key) { return static_cast<uint32_t>(key) % kGroupSize; }
   Group& find_or_add_group(const GroupKey& key);
   void mark_dirty(const GroupKey& key, Group& group, uint64_t checkpoint_number);
-  absl::Status replay_journal(const RowKey& row_key, const proto::PageDirectoryJournal& journal);
   // Writes the group as it is after `changes`. Returns the size of the row.
   size_t write_group_row(const GroupKey& key, std::span<const Change> changes,
                          uint64_t checkpoint_number, MapBatch& batch);
@@ -60,8 +69,9 @@ class PageDirectory {
   absl::btree_map<GroupKey, std::unique_ptr<Group>> groups_;
   // With the number of the oldest checkpoint whose change the group's row lacks, ascending.
   std::deque<std::pair<uint64_t, GroupKey>> dirty_groups_;
-  std::deque<uint64_t> journal_numbers_;  // Of the existing rows, ascending.
-  std::vector<GroupKey> emptied_groups_;  // Their rows are deleted by the running checkpoint.
+  std::deque<uint64_t> journal_numbers_;      // Of the existing rows, ascending.
+  std::vector<JournalEntry> loaded_journal_;  // By key, and then by row.
+  std::vector<GroupKey> emptied_groups_;      // Their rows are deleted by the running checkpoint.
 };
 
 }  // namespace remora::store

@@ -43,7 +43,7 @@ absl::Status PageLog::load_checkpoint(MapReader& reader, const proto::StoreCheck
   generations_.assign(state.segment_generations().begin(), state.segment_generations().end());
   end_block_ = state.end_block();
   last_block_checksum_ = state.last_block_checksum();
-  REMORA_RETURN_IF_ERROR(directory_.load_rows(reader));
+  directory_.replay_journal();
   const uint64_t block_count = segments_.get_block_count();
   bool is_valid = end_block_ <= block_count;
   directory_.visit_locations([&](std::span<const uint32_t> values) {

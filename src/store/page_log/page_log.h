@@ -20,6 +20,9 @@ class PageLog {
   // Returns that of the segment with `block`, which changes when the segment is reused.
   uint8_t get_generation(uint64_t block) const;
 
+  // These two may run concurrently, and precede load_checkpoint().
+  absl::Status load_directory_groups(MapReader& reader) { return directory_.load_groups(reader); }
+  absl::Status load_directory_journal(MapReader& reader) { return directory_.load_journal(reader); }
   // Fails with kDataLoss if the page file is not the one that `checkpoint` left.
   absl::Status load_checkpoint(MapReader& reader, const proto::StoreCheckpoint& checkpoint);
 
