@@ -24,6 +24,17 @@ int main(int argc, char** argv) try {
            "Log bytes between checkpoints, for a store that is scaled down");
   app.add_option("--host", options.store.host_name, "The host that may open the store");
   app.add_option("--seconds", options.write_seconds, "How long to write at random offsets");
+  app.add_option("--warm-up", options.warm_up_seconds, "How long to write before that");
+  app.add_option("--write-blocks", options.write_blocks, "The blocks of each write")
+      ->check(CLI::IsMember({1, 2, 4, 8, 16, 32}))
+      ->excludes(page_starts)
+      ->excludes("--chunk-blocks");
+  app.add_option("--zipf-exponent", options.zipf_exponent, "The skew of the writes")
+      ->check(CLI::NonNegativeNumber)
+      ->excludes(page_starts)
+      ->excludes("--chunk-blocks");
+  app.add_flag("!--no-recycling", options.store.can_recycle_segments,
+               "As recycle_segments = false");
   app.add_option("--rate", options.write_rate, "At most this many writes per second")
       ->check(CLI::PositiveNumber);
   app.add_option("--snapshot-interval", options.snapshot_interval,

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "bench/load/zipf_distribution.h"
 #include "bench/store/discarding_disk.h"
 #include "disk/ring_disk.h"
 #include "os/process.h"
@@ -114,7 +115,8 @@ class ScaleBenchmark {
     open_store();
     if (store_->get_replicas().size() < options_.replica_count) fill_replicas();
     replicas_ = store_->get_replicas();
-    if (options_.write_seconds > 0) write_randomly();
+    if (options_.warm_up_seconds > 0) write_randomly("warm-up", options_.warm_up_seconds);
+    if (options_.write_seconds > 0) write_randomly("write", options_.write_seconds);
     if (options_.read_count > 0) read_randomly();
     if (options_.copies_replica) copy_replica();
     // The log is longest when a checkpoint has begun.
@@ -194,13 +196,13 @@ class ScaleBenchmark {
     print_phase("fill", start, "");
   }
 
-  void write_randomly() {
+  void write_randomly(const char* phase, double duration_seconds) {
     const Instant start = reactor_->get_time();
     const Counters before;
     const uint64_t initial_disk_bytes = disk_.get_written_bytes();
     updates_.count = 0;
     double count = 0;
-    for (; convert_to_seconds(reactor_->get_time() - start) < options_.write_seconds;
+    for (; convert_to_seconds(reactor_->get_time() - start) < duration_seconds;
          count += kBatchBlocks) {
       write_random_batch();
       while (count > options_.write_rate * convert_to_seconds(reactor_->get_time() - start)) {
@@ -208,9 +210,9 @@ class ScaleBenchmark {
       }
     }
     const Counters after;
-    const double guest_bytes = count * kBlockBytes;
+    const double guest_bytes = count * options_.write_blocks * kBlockBytes;
     print_phase(
-        "write", start,
+        phase, start,
         fmt::format(
             "write_count={} checkpoint_count={} map_bytes_per_byte={:.3f} "
             "disk_bytes_per_byte={:.2f} "
@@ -224,11 +226,29 @@ class ScaleBenchmark {
 
   void write_random_batch() {
     for (uint64_t count = 0; count < kBatchBlocks; ++count) {
-      append_blocks(draw_replica(), draw_block(), 1);
+      if (options_.zipf_exponent > 0) {
+        write_skewed_extent();
+      } else {
+        const BlockIndex block = draw_block();
+        append_blocks(draw_replica(), block - (block.value() % options_.write_blocks),
+                      options_.write_blocks);
+      }
     }
     finish_batch();
   }
 
+  void write_skewed_extent() {
+    // It exceeds every extent count, so the product permutes the ranks.
+    constexpr __uint128_t kScatteringPrime = (1ULL << 61U) - 1;
+    const uint64_t index = zipf_.draw_rank(random_) * kScatteringPrime % count_extents();
+    append_blocks(*replicas_[index % replicas_.size()],
+                  BlockIndex(index / replicas_.size() * options_.write_blocks),
+                  options_.write_blocks);
+  }
+
+  uint64_t count_extents() const {
+    return options_.replica_count * chunk_count_ * kBlocksPerChunk / options_.write_blocks;
+  }
   Replica& draw_replica() { return *replicas_[random_() % replicas_.size()]; }
   BlockIndex draw_block() {
     const ChunkIndex chunk(random_() % chunk_count_);
@@ -378,6 +398,7 @@ class ScaleBenchmark {
   std::array<uint32_t, kMaxTransferBlocks> checksums_{};
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   std::mt19937_64 random_{reactor_->draw_random()};
+  bench::ZipfDistribution zipf_{count_extents(), options_.zipf_exponent};
   DiscardingDisk disk_;
   UpdateState updates_;
   bool is_crashing_ = false;

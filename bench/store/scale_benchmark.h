@@ -17,7 +17,10 @@ struct BenchmarkOptions {
   uint64_t filled_chunk_blocks = kBlocksPerChunk;
   // Instead, it gets the first block of each page, and so the directory of a dense replica.
   bool fills_page_starts = false;
+  double warm_up_seconds = 0;  // Of writes that are reported separately.
   double write_seconds = 0;
+  uint32_t write_blocks = 1;
+  double zipf_exponent = 0;                                     // Of the writes. Zero is uniform.
   double write_rate = std::numeric_limits<double>::infinity();  // Per second.
   uint64_t snapshot_interval = 0;  // In records of one replica. Zero disables snapshots.
   uint64_t read_count = 0;
@@ -28,7 +31,7 @@ struct BenchmarkOptions {
 };
 
 // Opens or creates the store in `directory`, and fills the replicas that it lacks. Then writes
-// and reads single blocks at uniformly random offsets, copies a replica, stops, and prints one line
+// and reads at random offsets, copies a replica, stops, and prints one line
 // of figures for each of these phases.
 void run_scale_benchmark(const BenchmarkOptions& options);
 

@@ -78,10 +78,10 @@ void Cleaner::start_relocators() {
   for (SegmentRelocator& relocator : relocators_) {
     if (relocator.is_busy()) continue;
     const double pressure = std::min(get_pressure(), 1.0);
-    const std::optional<SegmentIndex> victim = segments_.find_victim();
     // Pauses alone cannot make one relocator faster than the device's latency allows.
-    if (!victim || !has_space_for_relocator() || pressure * kMaxRelocatorCount <= busy_count_)
-      return;
+    if (!has_space_for_relocator() || pressure * kMaxRelocatorCount <= busy_count_) return;
+    const std::optional<SegmentIndex> victim = segments_.choose_victim();
+    if (!victim) return;
     set_busy_count(busy_count_ + 1);
     relocator.start(*victim, choose_pace(), [this, segment = *victim](bool has_unreadable_blocks) {
       if (has_unreadable_blocks) postpone_segment(segment);

@@ -1,6 +1,7 @@
 #include "store/space/segment_table.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr uint64_t kOverheadSegments = 4;
 // Lending leaves this many free, so that cleaning can resume.
 constexpr uint64_t kUnlentSegments = kLogReserveSegments + 2;
+// A victim is the best of this many segments and of the emptiest one.
+constexpr size_t kVictimSampleCount = 256;
 // Per block, when half of the range of backpressure is used: 160 MB/s.
 constexpr Duration kMidpointBackpressureDelay = 25us;
 constexpr Duration kMaxBackpressureDelay = 250ms;
@@ -253,11 +256,28 @@ bool SegmentTable::has_live_blocks(SegmentIndex index) const {
   return index < segments_.size() && segments_[index].live_blocks > 0;
 }
 
-std::optional<SegmentIndex> SegmentTable::find_victim() const {
-  if (checkpointed_.empty()) return std::nullopt;
-  const auto [live_blocks, index] = *checkpointed_.begin();
-  if (live_blocks > geometry_.segment_blocks * 31 / 32) return std::nullopt;
-  return index;
+std::optional<SegmentIndex> SegmentTable::choose_victim() {
+  const uint64_t max_live_blocks = geometry_.segment_blocks * 31 / 32;
+  if (checkpointed_.empty() || checkpointed_.begin()->first > max_live_blocks) return std::nullopt;
+  SegmentIndex victim = checkpointed_.begin()->second;
+  // Recycling reuses the garbage of the fuller segments without moving anything.
+  if (geometry_.can_recycle_segments) return victim;
+  if (is_free_space_below(SpaceLevel::kNoFills) || is_file_system_full()) return victim;
+  for (size_t count = std::min(kVictimSampleCount, segments_.size()); count > 0; --count) {
+    last_sampled_index_ = (last_sampled_index_ + 1) % segments_.size();
+    const Segment& segment = segments_[last_sampled_index_];
+    if (segment.state == State::kCheckpointed && segment.live_blocks <= max_live_blocks &&
+        compute_victim_score(segment) > compute_victim_score(segments_[victim])) {
+      victim = last_sampled_index_;
+    }
+  }
+  return victim;
+}
+
+// The garbage per moved block, weighted by the root of the checkpoints since the last write.
+double SegmentTable::compute_victim_score(const Segment& segment) const {
+  return std::sqrt(generation_ - segment.release_generation) *
+         (geometry_.segment_blocks - segment.live_blocks) / (segment.live_blocks + 1);
 }
 
 bool SegmentTable::needs_recycling() const {

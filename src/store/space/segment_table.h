@@ -121,8 +121,9 @@ class SegmentTable {
   bool has_space_for_catch_up() const;  // See StoreUsage.
   // Blocks of checkpointed segments that are not live.
   uint64_t get_garbage_blocks() const { return garbage_blocks_; }
-  // Returns the checkpointed segment with the fewest live blocks, if cleaning it is worthwhile.
-  std::optional<SegmentIndex> find_victim() const;
+  // Returns a checkpointed segment whose cleaning is worthwhile. Without recycling it prefers old
+  // ones, whose live blocks are less likely to be overwritten soon; see journal/recycling.md.
+  std::optional<SegmentIndex> choose_victim();
   // True if cleaning is about to start, and would cost more than writes to scattered blocks.
   bool needs_recycling() const;
   // Returns the checkpointed segment with the most garbage, except those that are cheap to clean.
@@ -146,6 +147,7 @@ class SegmentTable {
   uint64_t get_usable_count() const;
   uint64_t get_level_segments(SpaceLevel level) const;
   Segment& get_segment(SegmentIndex index);
+  double compute_victim_score(const Segment& segment) const;
   void count_lent_segment();
   void mark_checkpointed(SegmentIndex index);
   void mark_pending(SegmentIndex index);
@@ -154,6 +156,7 @@ class SegmentTable {
   Callback<void()> on_allocation_;
   uint64_t replica_count_ = 0;
   uint64_t lent_count_ = 0;
+  SegmentIndex last_sampled_index_ = 0;
   uint64_t nearly_full_blocks_;
   std::deque<Segment> segments_;  // Grows to the highest segment ever used.
   FreeSegments free_;

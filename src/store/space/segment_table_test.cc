@@ -21,7 +21,7 @@ class SegmentTableTest : public testing::Test {
     table.finish_checkpoint();
   }
   void clean_segment() {
-    const SegmentIndex victim = table.find_victim().value_or(0);
+    const SegmentIndex victim = table.choose_victim().value_or(0);
     table.hold(victim);
     table.mark_cleaned(victim);
     table.release(victim);
@@ -41,6 +41,24 @@ TEST_F(SegmentTableTest, RefusesDataBeforeItNeedsACheckpointForLessThanACleaning
     EXPECT_FALSE(table.has_space_for_data());
   }
   EXPECT_TRUE(table.needs_checkpoint());
+}
+
+TEST(VictimTest, PrefersAnOldSegmentOnlyWithoutRecycling) {
+  for (const bool can_recycle_segments : {false, true}) {
+    Geometry geometry = kGeometry;
+    geometry.can_recycle_segments = can_recycle_segments;
+    SegmentTable table(geometry, [] {});
+    constexpr SegmentIndex kOldSegment = 1;
+    table.load_segment(kOldSegment, 60);
+    table.finish_recovery();
+    for (int count = 0; count < 10; ++count) table.begin_checkpoint();
+    const SegmentIndex young_segment = table.allocate().value_or(0);
+    table.release(young_segment);
+    table.begin_checkpoint();
+    table.set_live_blocks(young_segment, 50);
+    while (table.mark_next_checkpointed()) continue;
+    EXPECT_EQ(table.choose_victim(), can_recycle_segments ? young_segment : kOldSegment);
+  }
 }
 
 // Version 0.2.0 keeps 22 to 34 segments free.
