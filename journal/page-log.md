@@ -77,8 +77,16 @@ In the shape `real` a checkpoint rewrites a large part of the map, so it shares 
 With the chunks and segments of 29 TiB, and 8 blocks in each chunk, a store opens in 1.95 to 2.13 s, and in 2.58 to 2.72 s after a crash, with 1.0 GiB of memory.
 Before the directory was loaded in parallel with the chunk summaries, single runs on busier cores took 3.2 and 4.6 s.
 
-That store has a 16th of a dense one's locations. A synthetic directory of all 121 million, at random blocks and after 300 checkpoints, loads in 3.7 to 4.2 s.
-By extrapolation, one dense device of 36 TiB then opens in about 6 s and misses the target of 5 s. Devices of 12 TiB meet it.
+That store has a 16th of a dense one's locations. `--page-starts` gives it all 121 million. After 181 checkpoints of random writes, the journal had
+up to 7.8 million changes, and their replay was 60% of the directory's load: 230 ns each, for two cache misses. The guess had been RocksDB's
+scan of 480 MB. Now a third job sorts the journal by key while the groups load, and the replay is sequential. Alternating runs on 8 cores, in seconds:
+
+| Replay of the journal | After a crash with 103 to 165 MiB of log | With 7 MiB |
+|---|---|---|
+| Row by row | 6.25, 6.85, 8.32 | 4.92, 5.33, 6.05 |
+| Sorted by key | 3.02, 3.69, 3.68 | 2.84, 3.09, 3.47 |
+
+It costs up to 90 MiB at the peak. Dividing the load by replica was not built: it needs range scans, and gains nothing for a few large volumes.
 
 ## Traps
 
@@ -96,3 +104,9 @@ The crash model runs on thin, preallocated and full stores, also during conversi
 - Snapshot history, segment summaries and zero pages of more than about 150 runs are still rows, which threads read.
 - A partly discarded chunk adds a read of its zero page, in parallel with that of the page.
 - A store that is not yet converted has no space reserved for its pages.
+
+## Independent review
+
+A reader who had not written the page log went through its checkpoint and crash paths, and found one fault. A read checks a block's
+generation (trap 4), but cleaning did not. So it copied the older page behind a lost write into a new block, where every check passed.
+The mutation is `verify_cleaned_page_generation`.
