@@ -41,10 +41,13 @@ class StoreRow:
     def measure_store(self) -> list[Figure]:
         """Requires run_isolated()."""
         self._start_cluster()
-        guest = self._create_guest("database", self.volume_bytes)
+        # A store above 80% admits no new volume.
         neighbour = self._create_guest("neighbour", self.neighbour_bytes)
+        guest = self._create_guest("database", self.volume_bytes)
         if self.is_aged:
             self._age_stores(guest)
+        # On a shared core, the generator would wait behind the daemons' real-time threads.
+        os.sched_setaffinity(0, self.options.layout.generator)
         return [*self._measure_reads(guest), *self._measure_steady_writes(guest, "uniform"),
                 *self._measure_steady_writes(guest, "zipf"),
                 *self._measure_peak_writes(guest, neighbour)]
