@@ -48,6 +48,8 @@ struct History {
   uint64_t trim_count = 0;
   std::set<Sequence> deleted_snapshots;
   Sequence decided_through;
+  Sequence max_known_snapshot;
+  bool has_late_snapshot = false;  // The replica has learned one below `max_known_snapshot`.
 };
 
 class ModelRun {
@@ -80,7 +82,13 @@ class ModelRun {
       }
       History* history = &random_.draw_element(histories_);
       while (!history->current.exists) history = &random_.draw_element(histories_);
+      const std::set<Sequence> known_snapshots = history->current.snapshots;
       run_operation(*history, *test_.store->find_replica(history->id));
+      for (const Sequence snapshot : history->current.snapshots) {
+        if (known_snapshots.contains(snapshot)) continue;
+        history->has_late_snapshot |= snapshot < history->max_known_snapshot;
+        history->max_known_snapshot = std::max(history->max_known_snapshot, snapshot);
+      }
       if (random_.draw_boolean(0.3)) test_.scheduler.run_for(random_.draw_log_uniform(1us, 5ms));
     }
   }
@@ -120,7 +128,7 @@ class ModelRun {
         EXPECT_EQ(replica->get_data_chunks(), history.current.get_data_chunks());
         EXPECT_EQ(replica->estimate_retained_bytes(),
                   history.current.count_retained_blocks() * kBlockBytes);
-        EXPECT_EQ(replica->estimate_snapshot_bytes(), history.current.compute_snapshot_bytes());
+        check_snapshot_bytes(history, replica->estimate_snapshot_bytes());
       }
       retained_blocks += history.current.count_retained_blocks();
       stored_blocks += history.current.count_stored_blocks();
@@ -484,6 +492,18 @@ class ModelRun {
     EXPECT_TRUE(missing_chunks.empty());
     EXPECT_TRUE(replica->get_damaged_blocks().empty());
     return state;
+  }
+
+  static void check_snapshot_bytes(const History& history, std::map<Sequence, uint64_t> estimates) {
+    std::map<Sequence, uint64_t> expected = history.current.compute_snapshot_bytes();
+    if (!history.has_late_snapshot) EXPECT_EQ(estimates, expected);
+    uint64_t estimated_sum = 0;
+    uint64_t expected_sum = 0;
+    for (const Sequence snapshot : history.current.snapshots) {
+      estimated_sum += estimates[snapshot];
+      expected_sum += expected[snapshot];
+      EXPECT_LE(estimated_sum, expected_sum) << "through snapshot " << snapshot.value();
+    }
   }
 
   // Adds the snapshots and retained versions to `state`, which has the current ones.

@@ -119,6 +119,7 @@ class Replica {
   // The part of that which is not current, as of the last checkpoint.
   virtual uint64_t estimate_retained_bytes() const = 0;
   // Divides that by the oldest snapshot that contains each version. Omits snapshots without any.
+  // If the replica learns a snapshot after a later one, that one may keep counting its versions.
   virtual std::map<Sequence, uint64_t> estimate_snapshot_bytes() const = 0;
   // The current and retained versions that failed verification in a read, in cleaning or in a
   // scrub, in ascending order. A mark ends when its version is repaired or no longer kept.
