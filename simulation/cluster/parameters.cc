@@ -164,6 +164,7 @@ void draw_daemon_options(Random& random, Parameters& parameters) {
                       .map_cache_bytes = random.draw_log_uniform(16 * kKiB, kMiB),
                       .scrub_period = random.draw_element<Duration>({10s, 1h, 1h})};
   parameters.disk_bytes = parameters.store.segment_bytes * random.draw_log_uniform(64, 255);
+  parameters.store.recycles_early = parameters.disk_bytes / parameters.store.segment_bytes % 2 == 0;
   parameters.node.copy_rates.min_bytes_per_second = random.draw_log_uniform(256 * kKiB, 256 * kMiB);
   parameters.node.copy_rates.max_bytes_per_second =
       4 * parameters.node.copy_rates.min_bytes_per_second;

@@ -62,6 +62,7 @@ class ModelRun {
         snapshot_period_(snapshot_period) {
     test_.options.is_thin = seed % 2 == 0;
     test_.options.discards_free_segments = true;
+    test_.options.recycles_early = seed % 4 == 0;
     test_.options.checkpoint_interval_bytes = random_.draw_log_uniform(64 * kKiB, 2 * kMiB);
     test_.options.checkpoint_delay = random_.draw_log_uniform(5ms, 1s);
     test_.options.map_cache_bytes = random_.draw_element<uint64_t>({0, 8 * kKiB, kMiB});

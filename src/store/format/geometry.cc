@@ -32,6 +32,7 @@ absl::StatusOr<Geometry> make_geometry(uint64_t disk_bytes, uint64_t segment_byt
       .max_delta_work = std::min(8 * options.checkpoint_interval_bytes, disk_bytes) / kBlockBytes,
       .is_thin = options.is_thin,
       .can_recycle_segments = options.can_recycle_segments,
+      .recycles_early = options.recycles_early,
       .discards_free_segments = options.discards_free_segments && !options.is_thin,
       .max_lent_segments =
           options.can_lend_segments ? disk_bytes / segment_bytes / kLentCapacityDivisor : 0};

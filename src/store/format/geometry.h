@@ -28,6 +28,7 @@ struct Geometry {
   uint64_t max_delta_work = 0;  // See DeltaBudget.
   bool is_thin = true;
   bool can_recycle_segments = true;
+  bool recycles_early = false;
   bool discards_free_segments = false;
   uint64_t max_lent_segments = 0;  // See SegmentTable::lend_segment().
 

@@ -42,6 +42,10 @@ struct StoreOptions {
   // A full store writes appended data over garbage blocks. Otherwise it writes only sequentially,
   // with fewer requests and about three times the bytes; see journal/recycling.md.
   bool can_recycle_segments = true;
+  // It also recycles while much space is free. A thin store's file is then a third smaller, but a
+  // disk that is limited in requests accepts a third fewer writes; see journal/recycling.md. Tests
+  // turn it on to recycle without filling a store.
+  bool recycles_early = false;
   // For a block device. A thin store deallocates them instead.
   bool discards_free_segments = false;
   // Used when the store is formatted: a multiple of kBlockBytes, at least kMinSegmentBytes. Zero

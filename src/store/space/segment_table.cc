@@ -282,7 +282,7 @@ double SegmentTable::compute_victim_score(const Segment& segment) const {
 
 bool SegmentTable::needs_recycling() const {
   if (!geometry_.can_recycle_segments) return false;
-  if (geometry_.is_thin && garbage_blocks_ > live_blocks_ / 4) return true;
+  if (geometry_.recycles_early && garbage_blocks_ > live_blocks_ / 4) return true;
   return is_free_space_below(SpaceLevel::kRecycling) && garbage_blocks_ < live_blocks_;
 }
 
