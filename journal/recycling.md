@@ -44,22 +44,75 @@ were rejected without a trial, because devices with 4 KiB sectors cannot write t
 
 ## Results
 
-The row `dense` of `bench.real` at scale 0.2, on 8 cores of a shared machine, with the map still in RocksDB. One run each, so only the counts are reliable.
+Both designs are in the code: `recycle_segments = false` selects cleaning. The row `store-80` of `bench.real` compares them, with the page log and a cold map.
+
+| Device bytes per guest byte, map included | Fresh store | Cleaning | Recycling |
+|---|---|---|---|
+| Full size on 32 cores, 20,000 writes/s, uniform; Zipf | 1.44; 1.44 | 3.26; 3.27 | **1.47; 1.49** |
+| The same at peak | 1.10 | 2.97 | **1.17** |
+| Scale 0.2, 6,000 writes/s, uniform; Zipf | 1.65; 1.74 | 4.2; 3.04 | **1.79; 1.80** |
+
+The full-size figures are from one run each, and from before victims were chosen by age. Times at scale 0.2, on 8 cores of a shared machine, two alternating runs each:
 
 | | Cleaning | Recycling |
 |---|---|---|
-| Data file bytes per guest byte, uniform writes at saturation | 2.79 | 1.04 |
-| Write p99 before the drain at 10,000 Zipf writes/s, ms | 3.1 | 2.8 |
-| The same during the drain | 11 | 17 |
-| Mean write in a member's store during the drain, ms | 0.22 | 0.31 |
+| Write p99 at 6,000 writes/s, uniform, ms | 1.4, 4.8 | 1.9, 2.7 |
+| The same, Zipf | 0.87, 2.0 | 1.0, 2.0 |
+| Peak 4 KiB writes/s | 32,200, 33,400 | 26,100, 27,700 |
+| Of those, delayed by backpressure | 36 to 41% | 0 |
+| Peak 128 KiB writes/s | 901, 919 | 725, 806 |
 
-The database's stores cleaned nothing before the drain.
+So recycling halves the bytes, leaves the p99 within the noise, and costs a sixth of the peak on a rig whose FUSE requests are dear. It is the default
+because endurance limits a full device before its request rate does. A comparison across a full-size drain was attempted once, and failed:
+the hypervisor stole two cores.
+
+Three measurements misled:
+
+- The first comparison gave a drain p99 of 17 ms against 11. The rig then serialized all writes to a file, which no NVMe device does.
+- The store rows first showed p99s of 70 to 350 ms, which looked like backpressure. A counter of delayed writes read zero, and fresh stores had the same.
+  The generator shared cores with the daemons' real-time threads.
+- On the rig every batch was cheap to sync. On a virtual disk with ext4, writes use 16 threads, and each synced write occupies one for a whole flush.
+  Two thin clusters fell 5 and 20 s behind, on a disk that others also used. A batch of more than 16 writes now has one sync. Its gain alone was not measured.
+
+Adjacent extents of a batch are one request. That gain was not measured alone either.
+
+### Thin stores
+
+They first recycled as soon as garbage exceeded a quarter of the live data, so that the file would stop growing. Four hosts on one virtual disk of a
+shared machine, a volume of 128 MiB, three alternating runs:
+
+| | Cleaning | Early recycling |
+|---|---|---|
+| Writes/s at depth 128 | 29,300, 27,600, 25,200 | 16,800, 17,500, 20,300 |
+| p50 at 5,000 writes/s, ms | 1.3, 1.2, 1.5 | 1.9, 1.5, 1.6 |
+| p99, ms | 6.9, 10, 7.6 | 8.2, 6.6, 88 |
+| The cluster's files, MiB | 1,710 | 1,090 |
+
+A sequential batch is one request however large it grows, so it adapts to a slow disk, and recycling does not. Thin stores therefore recycle only when full.
+`StoreOptions::recycles_early` keeps the rule for tests. A preallocated store on such a disk should set `recycle_segments = false`; choosing by measured latency was not built.
+
+The thin p99 across a drain is still unexplained. In one run each, with heavy steal, it was 1,300 ms, and 180 ms without punching holes. That points to the
+deallocation of the source's replica on a file system mounted with `discard`, but the noise was as large as the difference.
+
+### Victims by age
+
+`remora-store-bench DIRECTORY --data 800MiB --capacity 1GiB --replicas 4 --segment 512KiB --checkpoint-interval 4MiB --warm-up 30 --seconds 10`,
+with `--write-blocks`, `--zipf-exponent 0.99` and `--no-recycling`. Data file bytes per byte, uniform; Zipf:
+
+| Victim's score | Cleaning, 32 KiB | Recycling, 128 KiB |
+|---|---|---|
+| (1 − u) / u | 2.60; 2.60 | **1.36; 1.42** |
+| (1 − u) × √age / u | **2.59; 2.14** | 1.50; 1.50 |
+| (1 − u) × age / u | 2.64; 2.19 | |
+
+The guess was that age helps both. Beside recycling it makes the cleaner move blocks out of segments whose garbage would have been reused for nothing.
+So only a store that does not recycle uses it. Age counts checkpoints, and a restart forgets it. Generations of the cleaner gained 8% in the model, and were not built.
 
 ## Costs
 
-- A batch of n writes is n + 1 requests instead of one, and waits for the slowest. The rig's FUSE requests are dearer than NVMe's, and
-  six devices shared one server thread in that run. `recycle_segments = false` selects the sequential design.
+- A batch of n writes is n + 1 requests instead of one, and waits for the slowest.
 - The drive sees random 4 KiB writes, so its own garbage collection does more. The flash model does not show that. Endurance ratings assume such writes.
 - Replicas interleave block by block, and nothing restores logical order. Cleaning does not either: the blocks of one segment are rarely neighbours in their volume.
+  A sequential MiB takes 180 to 250 device reads with either design, against 8 in a fresh store. Rewriting a chunk in order would cost a move for each of its blocks, and was not built.
 - A large write skips up to eight short extents before it goes into the log. They stay garbage until their segment is chosen again.
 - Fills and such writes still need the cleaner, which still takes the segment with the lowest u.
