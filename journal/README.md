@@ -38,6 +38,8 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [recycling](recycling.md): Writing over garbage instead of cleaning.
 - [bounded-map-work](bounded-map-work.md): Bounding the map's work for discards and deletions.
 - [map-at-scale](map-at-scale.md): The map's write amplification at a host's full size.
+- [write-throttle](write-throttle.md): Backpressure by the block.
+- [discards](discards.md): Telling an SSD what is free.
 - [file-growth](file-growth.md): The cost of growing the data file.
 - [full-file-system](full-file-system.md): Pausing a store whose file system is full.
 - [store-under-a-full-host](store-under-a-full-host.md): Why stores that were 75% full refused writes.
