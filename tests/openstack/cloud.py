@@ -73,6 +73,10 @@ class Cloud:
 def start_compute_service(services: Services, deployment: Deployment, host: LibvirtHost) -> None:
     directory = deployment.directory / host.name / "libvirt"
     (directory / "instances").mkdir()
+    qemu_config = host.root_directory / "etc/libvirt/qemu.conf"  # Nova's files belong to root.
+    qemu_config.write_text(
+        qemu_config.read_text().replace("dynamic_ownership = 0", "dynamic_ownership = 1"))
+    host.restart_daemon()
     (host.root_directory / "etc/hosts").write_text("127.0.0.1 localhost\n" + "".join(
         f"127.0.1.{index} {name}\n" for index, name in enumerate(COMPUTE_HOSTS, 1)))
     path = directory / "nova.conf"

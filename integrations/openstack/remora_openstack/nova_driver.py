@@ -11,7 +11,7 @@ from lxml import etree
 from nova import exception
 from nova.conf import CONF
 from nova.privsep import remora as privileged
-from nova.virt.libvirt import config, driver
+from nova.virt.libvirt import config, driver, migration
 from nova.virt.libvirt.volume import volume
 from oslo_concurrency import processutils
 from oslo_config import cfg
@@ -33,6 +33,7 @@ CONF.register_opts([
 
 Disk = config.LibvirtConfigGuestDisk
 format_standard_disk, parse_standard_disk = Disk.format_dom, Disk.parse_dom
+update_standard_memory_backing = migration._update_memory_backing_xml
 
 
 def format_disk(disk: Any) -> Any:
@@ -59,6 +60,14 @@ def parse_disk(disk: Any, element: Any) -> None:
             disk.remora_socket, disk.source_protocol = str(path), None
 
 
+def update_memory_backing(domain: Any, migrate_data: Any) -> Any:
+    """For a migration's destination, Nova removes every backing that is not its own."""
+    if domain.xpath("memoryBacking/source[@type='memfd']"):
+        return domain
+    return update_standard_memory_backing(domain, migrate_data)
+
+
+migration._update_memory_backing_xml = update_memory_backing
 # Nova's class can represent neither a Unix socket nor vhost-user, and has no extension point. Nova
 # parses and formats a disk again to detach it.
 Disk.remora_socket, Disk.format_dom, Disk.parse_dom = None, format_disk, parse_disk
@@ -152,10 +161,9 @@ class RemoraComputeDriver(driver.LibvirtDriver):
 
     def _get_guest_memory_backing_config(self, *arguments: Any) -> Any:
         backing = super()._get_guest_memory_backing_config(*arguments)
-        if not CONF.remora.shared_memory:
+        # Nova already shares huge pages and file-backed memory.
+        if not CONF.remora.shared_memory or (backing and (backing.hugepages or backing.filesource)):
             return backing
-        if backing is None or not (backing.hugepages or backing.filesource):
-            standard_backing, backing = backing, MemfdBacking()
-            vars(backing).update(vars(standard_backing or backing))
-        backing.sharedaccess = True
-        return backing
+        shared_backing = MemfdBacking()
+        vars(shared_backing).update(vars(backing or shared_backing), sharedaccess=True)
+        return shared_backing
