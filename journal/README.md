@@ -80,6 +80,8 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [libvirt-hook](libvirt-hook.md): Attaching and migrating from libvirt's hook.
 - [one-writing-instance](one-writing-instance.md): Letting only one instance of a VM write.
 - [vhost-user-connection-state](vhost-user-connection-state.md): A vhost-user connection that outlasts any crash.
+- [libvirt-hot-plug](libvirt-hot-plug.md): Adding a volume to a running domain.
+- [openstack](openstack.md): Who decides ownership under Cinder and Nova, and what their calls cost.
 
 ## Threads, network and latency
 
@@ -110,6 +112,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [event-log](event-log.md): Recording who moved or fenced a volume.
 - [wire-format-3](wire-format-3.md): Dropping the code for older daemons.
 - [typed-errors](typed-errors.md): Errors with a reason and an outcome.
+- [store-erasure](store-erasure.md): Overwriting a drained store.
 
 ## Tests and reviews
 
