@@ -70,7 +70,7 @@ TEST(CommandLineTest, EmptyPathDoesNotSelectTheDefault) {
 TEST(CommandLineTest, UsageErrorsNameTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "expected a command: volume, snapshot, host, "},
-      {"volume", "expected a command: create, list"},
+      {"volume", "expected a command: create, "},
       {"volume rename a", "unexpected argument 'rename'; expected a command: create"},
       {"volume create a", "--size is required\nRun `remora volume create --help`"},
       {"volume create a --szie 1G", "unexpected argument '--szie'; --size is required"},

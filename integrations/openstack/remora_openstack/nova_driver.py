@@ -164,6 +164,6 @@ class RemoraComputeDriver(driver.LibvirtDriver):
         # Nova already shares huge pages and file-backed memory.
         if not CONF.remora.shared_memory or (backing and (backing.hugepages or backing.filesource)):
             return backing
-        shared_backing = MemfdBacking()
+        shared_backing: Any = MemfdBacking()
         vars(shared_backing).update(vars(backing or shared_backing), sharedaccess=True)
         return shared_backing
