@@ -61,6 +61,7 @@ The full-size figures are from one run each, and from before victims were chosen
 | Peak 4 KiB writes/s | 32,200, 33,400 | 26,100, 27,700 |
 | Of those, delayed by backpressure | 36 to 41% | 0 |
 | Peak 128 KiB writes/s | 901, 919 | 725, 806 |
+| Write p99 across the drain of `real`, at scale 0.1 and 5,000 writes/s, ms | 8.6, 5.7 | 6.4, 11 |
 
 So recycling halves the bytes, leaves the p99 within the noise, and costs a sixth of the peak on a rig whose FUSE requests are dear. It is the default
 because endurance limits a full device before its request rate does. A comparison across a full-size drain was attempted once, and failed:
@@ -73,6 +74,9 @@ Three measurements misled:
   The generator shared cores with the daemons' real-time threads.
 - On the rig every batch was cheap to sync. On a virtual disk with ext4, writes use 16 threads, and each synced write occupies one for a whole flush.
   Two thin clusters fell 5 and 20 s behind, on a disk that others also used. A batch of more than 16 writes now has one sync. Its gain alone was not measured.
+
+Against a fresh store, the peak is 0.5 and the p99 one to four times; docs/performance.md has the table. A recycled write is a device request of its own,
+where a fresh store sends one for a whole batch, and that should explain the peak. The p99 varied more between runs than between designs, and was not traced.
 
 Adjacent extents of a batch are one request. That gain was not measured alone either.
 

@@ -6,8 +6,7 @@ import sys
 import time
 from pathlib import Path
 
-from bench.commands import (DATA_TIMEOUT_S, GIB, BenchmarkError, make_command,
-                            run_interactive_load)
+from bench.commands import GIB, BenchmarkError, make_command, run_interactive_load
 from bench.driver import Run, get_build_directory, get_up_arguments
 from bench.real import aging
 from bench.real.busy_guests import start_busy_guests
@@ -22,8 +21,6 @@ from bench.real.shape import DATABASE_HOSTS, Shape
 from bench.real.threads import format_thread_table, make_thread_figures
 from bench.real.zones import separate_zones
 from bench.report import Figure
-from bench.systems import is_fully_replicated
-from tests.support.waiting import wait_until
 
 TIMED_STEPS = ("before", "during", "after", "read-back")
 # The other rates of the shape `large`, per write of its database.
@@ -134,9 +131,7 @@ class RigDrain:
             self._print_progress("write amplification of each round: "
                                  + ", ".join(f"{value:.2f}" for value in amplifications))
             aging.wait_until_other_hosts_clean()
-        show_command = f"volume show {aging.RESIDENT_VOLUME}"
-        wait_until(lambda: is_fully_replicated(cluster.run_cli(show_command)),
-                   description="complete copies of the resident volume", timeout_s=DATA_TIMEOUT_S)
+        cluster.wait_for_copies(aging.RESIDENT_VOLUME)
         cluster.run_cli(f"volume detach {aging.RESIDENT_VOLUME}")
         return generator
 

@@ -185,6 +185,17 @@ def test_real_shape_drains_under_all_conditions(tmp_path):
     assert not report["result"]["destination_had_member"]
 
 
+@requires_rig
+def test_aged_store_row_reads_a_cold_map(tmp_path):
+    result = run_module("bench.real",
+                        f"{SMALL_RIG_ARGUMENTS} --rows store-80 --output-directory {tmp_path}")
+    assert result.returncode == 0, result.stderr
+    values = {sample["figure"]["measure"]: sample["figure"]["value"]
+              for sample in json.loads((tmp_path / "results.json").read_text())["samples"]}
+    assert 1.5 < values["`store-80`: device reads per read"] < 2.5
+    assert values["`store-80`: uniform, device bytes per guest byte"] > 1
+
+
 @pytest.mark.parametrize("live_bytes, cleaned_bytes, recycled_bytes, expected_failures", [
     (730, 500, 0, []),
     (730, 0, 250, []),
