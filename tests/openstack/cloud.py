@@ -114,8 +114,10 @@ def run_cloud(directory: Path, log_directory: Path, frontend: str) -> Iterator[C
         stack.callback(lambda: [shutil.copy(path, log_directory / f"remora-{path.name}")
                                 for path in deployment.directory.glob("*.log")])
         start_cluster(deployment, host_count=HOST_COUNT)
-        hosts = {name: stack.enter_context(run_libvirt_host(deployment, name, EMULATOR, DRIVERS))
-                 for name in COMPUTE_HOSTS}
+        log = stack.enter_context(open(log_directory / "libvirt.log", "a"))
+        hosts = {
+            name: stack.enter_context(run_libvirt_host(deployment, name, EMULATOR, DRIVERS, log))
+            for name in COMPUTE_HOSTS}
         write_service_configs(directory, deployment.issue("client cinder --role volume-manager"),
                               frontend)
         services = Services(directory, log_directory)

@@ -10,7 +10,7 @@ import uuid
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 from tests.qemu.machine import KERNEL_COMMAND_LINE, get_memory_size_kib, is_kvm_usable
 from tests.qemu.protocols import GuestShell
@@ -199,7 +199,8 @@ class LibvirtHost(GuestShell):
 
 @contextmanager
 def run_libvirt_host(deployment: Deployment, name: str, emulator: Path | None = None,
-                     drivers: Sequence[str] = ("qemu",)) -> Iterator[LibvirtHost]:
+                     drivers: Sequence[str] = ("qemu",),
+                     log: TextIO | None = None) -> Iterator[LibvirtHost]:
     """QEMU runs as libvirt-qemu, outside the group of the sockets, as on a packaged host."""
     host_directory = deployment.directory / name
     directory = host_directory / "libvirt"
@@ -217,11 +218,12 @@ def run_libvirt_host(deployment: Deployment, name: str, emulator: Path | None = 
             ["unshare", "--mount", "--uts", "--pid", "--mount-proc", "--kill-child",
              Path(__file__).with_name("libvirt_host.sh"), directory, name,
              deployment.get_machine(name).directory, str(QEMU_GROUP_ID),
-             BUILD_DIRECTORY / "remora", *drivers], stdin=subprocess.DEVNULL) as process:
+             BUILD_DIRECTORY / "remora", *drivers],
+            stdin=subprocess.DEVNULL, stderr=log) as process:
         host = LibvirtHost(name, directory, process.pid)
         try:
             yield host
         finally:
             for path in host.root_directory.glob("var/log/libvirt/qemu/*.log"):
-                print(f"--- {name}: {path.name}", path.read_text()[-2000:], sep="\n")
+                print(f"--- {name}: {path.name}", path.read_text()[-2000:], sep="\n", file=log)
             process.kill()
