@@ -23,7 +23,7 @@ def root(package, tmp_path_factory):
 
 
 def test_lintian_reports_nothing(package):
-    run_tool("lintian", "--fail-on=error,warning", package)
+    run_tool("lintian", "--fail-on=error,warning", *package.parent.glob("*.deb"))
 
 
 def test_every_link_in_the_docs_has_a_target(root):
