@@ -116,7 +116,7 @@ def test_completion(root, line, expected):
 @pytest.mark.parametrize("page, pattern", [
     ("remora", r"remora-volume\(1\)\s+Create"),
     ("remora-volume", r"remora volume attach .* NAME\s+Make a host the owner"),
-    ("remora-cluster", r"--role ROLE REQUIRED\s+administrator, hypervisor"),
+    ("remora-cluster", r"--role ROLE REQUIRED\s+administrator, volume-manager"),
     ("remora-bench-load", r"--distribution \S+\s+Distribution of offsets"),
     ("remora-bench-load", r"--uri TEXT\s+NBD URI"),
 ])
