@@ -15,6 +15,9 @@ void add_volume_counts(MetricSet& metrics, const proto::ClusterStatus& cluster) 
                     cluster.overcommit());
   metrics.add_gauge("cluster_max_overcommit_ratio", "The limit of that ratio, or 0 without one.",
                     cluster.max_overcommit());
+  metrics.add_gauge("cluster_snapshots", "All snapshots.", cluster.snapshot_count());
+  metrics.add_gauge("cluster_clones", "Volumes that need a parent snapshot.",
+                    cluster.clone_count());
   metrics.add_gauge("cluster_attached_volumes", "Volumes that a guest has attached.",
                     cluster.attached_volume_count());
   metrics.add_gauge("cluster_critical_volumes", "Volumes with a critical condition.",

@@ -192,6 +192,8 @@ proto::ClusterStatus summarize_cluster(Context context, const Reconciler& reconc
     volume_counts.at(type->severity) += reconciler.get_volumes_with(*type).size();
   }
   status.set_volume_count(context.catalog.get_volumes_by_name().size());
+  status.set_snapshot_count(context.catalog.get_snapshot_count());
+  status.set_clone_count(context.catalog.get_clone_count());
   status.set_attached_volume_count(reconciler.get_attached_volume_count());
   status.set_critical_volume_count(volume_counts[proto::SEVERITY_CRITICAL]);
   status.set_degraded_volume_count(volume_counts[proto::SEVERITY_WARNING]);

@@ -147,8 +147,11 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   if (volume.record.has_predecessor()) {
     volumes_by_source_[volume.record.predecessor().attachment().host()][id] = &volume.record;
   }
-  if (const auto* parent = metadata::find_required_parent(volume.record))
+  snapshot_count_ += volume.record.snapshots_size();
+  if (const auto* parent = metadata::find_required_parent(volume.record)) {
+    ++clone_count_;
     ++clone_counts_[parent->snapshot_id()];
+  }
   reserved_sector_count_ += metadata::compute_reserved_bytes(volume.record) / kSectorBytes;
   hosts_.count_members(volume.record, 1);
 }
@@ -157,7 +160,9 @@ void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
   const VolumeId id(record.id());
   volume_by_id_.erase(id);
   reserved_sector_count_ -= metadata::compute_reserved_bytes(record) / kSectorBytes;
+  snapshot_count_ -= record.snapshots_size();
   if (const auto* parent = metadata::find_required_parent(record)) {
+    --clone_count_;
     if (--clone_counts_[parent->snapshot_id()] == 0) clone_counts_.erase(parent->snapshot_id());
   }
   const auto name = volume_by_name_.find(record.name());

@@ -47,6 +47,9 @@ class VolumeCatalog {
   }
   // Returns the number of cached volumes that require the snapshot as their parent.
   int count_clones(uint64_t snapshot_id) const;
+  // Of all cached volumes.
+  int get_snapshot_count() const { return snapshot_count_; }
+  int get_clone_count() const { return clone_count_; }
 
   // Linearizable reads that also update the cache. They fail with kNotFound for a deleted volume.
   void read_volume(VolumeId volume, ResultCallback<VersionedVolume> done);
@@ -84,6 +87,10 @@ class VolumeCatalog {
   std::map<VolumeId, DirectDestination> direct_destinations_;    // Until a later epoch is recorded.
   std::map<uint64_t, int> clone_counts_;                         // By snapshot id.
   uint64_t reserved_sector_count_ = 0;
+  std::map<VolumeId, DirectDestination> direct_destinations_;  // Until a later epoch is recorded.
+  int snapshot_count_ = 0;
+  int clone_count_ = 0;
+  std::map<uint64_t, int> clone_counts_;  // By snapshot id.
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
 };
