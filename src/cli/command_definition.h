@@ -88,6 +88,12 @@ inline absl::StatusOr<std::string> parse_volume_name(const std::string& text) {
   return text;
 }
 
+// Parses the NAME of VOLUME@NAME.
+inline absl::StatusOr<std::string> parse_snapshot_suffix(const std::string& text) {
+  REMORA_RETURN_IF_ERROR(metadata::validate_snapshot_name(text));
+  return text;
+}
+
 inline absl::StatusOr<std::string> parse_host_name(const std::string& text) {
   REMORA_RETURN_IF_ERROR(metadata::validate_host_name(text));
   return text;

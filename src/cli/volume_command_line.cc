@@ -133,8 +133,13 @@ void add_salvage_command(CLI::App& group, CommonArguments& common, SalvageArgume
       ->type_name("FILE")
       ->excludes(target);
   command.add_flag("--dry-run", salvage.is_dry_run, "Read and report, but create nothing");
-  command.add_flag("--lost-writes", salvage.reads_lost_writes,
-                   "Read only the replicas with writes that the volume lacks");
+  CLI::Option* snapshot =
+      add_parsed_option(command, "--snapshot", "NAME", salvage.snapshot_name, parse_snapshot_suffix,
+                        "Copy this snapshot of the volume");
+  CLI::Option* lost_writes =
+      command.add_flag("--lost-writes", salvage.reads_lost_writes,
+                       "Read only the replicas with writes that the volume lacks");
+  snapshot->excludes(lost_writes);
 }
 
 }  // namespace

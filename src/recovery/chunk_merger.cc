@@ -41,11 +41,8 @@ absl::Status ChunkMerger::copy_chunk(ChunkIndex chunk, RangeWriter write_range) 
 absl::Status ChunkMerger::merge_range(const std::string& host, proto::FillRequest request,
                                       BlockSet& damaged_blocks) {
   while (request.first_block() < request.end_block()) {
-    const auto reply = reader_.read_slice(host, request);
+    const auto reply = read_surveyed_slice(reader_, survey_, host, request);
     if (reply.ok()) {
-      if (reply->message.end_block() <= request.first_block()) {
-        return absl::InternalError(fmt::format("{} sent an empty slice", host));
-      }
       REMORA_RETURN_IF_ERROR(merge_slice(reply->message, reply->data));
       request.set_first_block(reply->message.end_block());
       continue;

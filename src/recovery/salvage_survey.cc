@@ -201,6 +201,69 @@ absl::StatusOr<SalvageSurvey> survey_lost_writes(ReplicaReader& reader,
   return survey;
 }
 
+// A survivor that lacks the snapshot has applied no later write, unless it has deleted it.
+ReplicaReader::Result<proto::FillResponse> read_surveyed_slice(ReplicaReader& reader,
+                                                               const SalvageSurvey& survey,
+                                                               const std::string& host,
+                                                               proto::FillRequest request) {
+  if (survey.is_snapshot) request.set_snapshot(survey.end.value());
+  auto reply = reader.read_slice(host, request);
+  if (survey.is_snapshot && absl::IsOutOfRange(reply.status())) {
+    request.clear_snapshot();
+    reply = reader.read_slice(host, request);
+  }
+  if (!reply.ok()) return reply;
+  if (reply->message.end_block() <= request.first_block())
+    return absl::InternalError(fmt::format("{} sent an empty slice", host));
+  const auto is_later = [&](const auto& run) { return Sequence(run.version()) > survey.end; };
+  if (survey.is_snapshot && std::ranges::any_of(reply->message.runs(), is_later))
+    return absl::AbortedError(fmt::format("{} has deleted the snapshot", host));
+  return reply;
+}
+
+absl::Status restrict_to_snapshot(ReplicaReader& reader, const proto::Snapshot& snapshot,
+                                  SalvageSurvey& survey) {
+  survey.is_snapshot = true;
+  survey.end = Sequence(snapshot.sequence());
+  survey.may_lack_later_writes = false;
+  survey.record.set_size_bytes(snapshot.size_bytes());
+  survey.record.set_is_importing(false);
+  survey.tail_sequences.intersect({Sequence(1), survey.end + 1});
+  std::erase_if(survey.tail_records,
+                [&](const auto& record) { return record.header.sequence > survey.end; });
+  survey.outdated_chunks = find_outdated_chunks(survey);
+  // A survivor reports only the chunks with current data.
+  survey.data_chunks = {};
+  for (const SalvageSurvey::TailRecord& record : survey.tail_records) {
+    if (!record.data.empty()) survey.data_chunks.add(get_chunk(record.header.first_block));
+  }
+  for (const Survivor& survivor : survey.survivors) {
+    const ChunkIndex end_chunk =
+        std::min(survivor.end_chunk, ChunkIndex(get_chunk_count(snapshot.size_bytes())));
+    proto::FillRequest request;
+    *request.mutable_source() = survivor.address;
+    request.set_end_block(get_first_block(end_chunk).value());
+    request.set_omit_data(true);
+    request.set_accepts_damage(true);
+    request.set_purpose(proto::FILL_PURPOSE_REPAIR);
+    while (request.first_block() < request.end_block()) {
+      REMORA_ASSIGN_OR_RETURN(const auto reply,
+                              read_surveyed_slice(reader, survey, survivor.member.host(), request));
+      uint64_t next_block = reply.message.end_block();
+      std::vector<proto::BlockRun> runs(reply.message.runs().begin(), reply.message.runs().end());
+      if (reply.message.has_damaged_block()) runs.push_back(reply.message.damaged_block());
+      for (const proto::BlockRun& run : runs) {
+        if (run.is_zero()) continue;
+        const ChunkIndex chunk = get_chunk(BlockIndex(run.first_block()));
+        survey.data_chunks.add(chunk);
+        next_block = std::max(next_block, get_first_block(chunk + 1).value());
+      }
+      request.set_first_block(next_block);
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status check_survey_is_current(ReplicaReader& reader, const SalvageSurvey& survey) {
   for (const Survivor& survivor : survey.survivors) {
     REMORA_ASSIGN_OR_RETURN(const Survivor current,
@@ -208,7 +271,8 @@ absl::Status check_survey_is_current(ReplicaReader& reader, const SalvageSurvey&
     // A trim removes sequences from every chunk.
     SequenceSet trimmed_sequences = survivor.coverage.get_run(ChunkIndex()).sequences;
     trimmed_sequences.remove(current.coverage.get_run(ChunkIndex()).sequences);
-    if (trimmed_sequences.empty() && current.coverage.get_highest_sequence() <= survey.end)
+    if (trimmed_sequences.empty() &&
+        (survey.is_snapshot || current.coverage.get_highest_sequence() <= survey.end))
       continue;
     return absl::AbortedError(fmt::format(
         "an owner changed the replica of volume '{}' on {} during the salvage; check whether the "

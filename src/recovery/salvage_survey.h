@@ -58,6 +58,7 @@ struct SalvageSurvey {
   SequenceSet tail_sequences;
   ChunkBitmap data_chunks;   // In any survivor or tail record. All other chunks are zeros.
   ChunkSet outdated_chunks;  // No survivor reflects one of the sequences up to `end` in these.
+  bool is_snapshot = false;  // It describes the snapshot whose sequence is `end`.
 };
 
 // Fails with kFailedPrecondition if no member answers.
@@ -68,6 +69,16 @@ absl::StatusOr<SalvageSurvey> survey_sources(ReplicaReader& reader,
 // Reads only the replicas of the last epoch that a takeover has truncated.
 absl::StatusOr<SalvageSurvey> survey_lost_writes(ReplicaReader& reader,
                                                  const proto::VolumeSources& sources);
+
+// Makes `survey` describe `snapshot` instead of the volume. Has the survivors read its blocks.
+absl::Status restrict_to_snapshot(ReplicaReader& reader, const proto::Snapshot& snapshot,
+                                  SalvageSurvey& survey);
+
+// Reads a non-empty slice of the volume or the snapshot that `survey` describes.
+ReplicaReader::Result<proto::FillResponse> read_surveyed_slice(ReplicaReader& reader,
+                                                               const SalvageSurvey& survey,
+                                                               const std::string& host,
+                                                               proto::FillRequest request);
 
 // Fails with kAborted if an owner has since written to a survivor or trimmed it, so that blocks
 // that were read meanwhile may not match the survey.

@@ -7,9 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.integration.test_partial_recovery import recover_metadata, replace_etcd
+from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB, CommandError
+from tests.support.disk_faults import corrupt_stored_data
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest
 from tests.support.volume import Volume
+from tests.support.waiting import wait_until
 
 
 def open_snapshot(cluster, name, host="host1"):
@@ -139,6 +142,8 @@ def test_volume_has_128_snapshots_and_their_deletion_frees_the_space(cluster):
         cluster.run(f"snapshot delete {name}")
     guest.volume.wait_for_status(lambda status: status["retained_bytes"] == 34 * BLOCK_BYTES,
                                  "17 retained blocks for each snapshot")
+    assert [entry["retained_bytes"] for entry in cluster.run("snapshot list db")["snapshots"]] == [
+        17 * BLOCK_BYTES, 17 * BLOCK_BYTES]
     guest.volume.run("verify")
     check_snapshots(cluster, kept)
 
@@ -151,3 +156,53 @@ def test_snapshot_of_a_volume_that_was_never_attached_stays_empty(cluster):
     volume.run("detach")
     cluster.run("volume rollback db@empty")
     Guest(volume).check_content()
+
+
+def create_damaged_snapshot(cluster, hosts):
+    """Damages a block that only the snapshot contains. Returns the guest and that content."""
+    guest = create_filled_guest(cluster, 8 * MIB)
+    cluster.run("snapshot create db@s0")
+    content = bytes(guest.expected)
+    guest.write(0, MIB)
+    guest.trim(4 * MIB, 4 * MIB)
+    guest.volume.wait_until_converged()
+    for host in hosts:
+        corrupt_stored_data(cluster, host, content[BLOCK_BYTES:BLOCK_BYTES + 64])
+    return guest, content
+
+
+def test_verify_finds_a_damaged_block_of_a_snapshot(cluster):
+    guest, content = create_damaged_snapshot(cluster, ["host0"])
+    with pytest.raises(CommandError, match="host0"):
+        guest.volume.run("verify")
+    guest.volume.wait_until_converged()
+    cluster.kill(*guest.volume.get_remote_hosts())
+    check_snapshots(cluster, {"db@s0": content}, "host0")
+
+
+@pytest.mark.cluster(scrub_period=2)
+def test_scrub_repairs_a_damaged_block_of_a_snapshot(cluster):
+    guest, content = create_damaged_snapshot(cluster, [])
+    filled_bytes = guest.volume.get_member("host0")["filled_bytes"]
+    corrupt_stored_data(cluster, "host0", content[BLOCK_BYTES:BLOCK_BYTES + 64])
+    wait_until(lambda: guest.volume.get_member("host0")["filled_bytes"] > filled_bytes,
+               description="a repair")
+    guest.volume.wait_until_converged()
+    cluster.kill(*guest.volume.get_remote_hosts())
+    check_snapshots(cluster, {"db@s0": content}, "host0")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_salvage_copies_a_snapshot_and_reports_its_damage(cluster, tmp_path):
+    guest, content = create_damaged_snapshot(cluster, ["host0"])
+    cluster.run("snapshot create db@s1")
+    later_content = bytes(guest.expected)
+    guest.write(0, 5 * MIB)
+    kill_hosts(cluster, "host1", "host2")
+    assert guest.volume.run("salvage", f"--snapshot s1 --output {tmp_path}/s1")["is_complete"]
+    report = run_incomplete_salvage(guest.volume, f"--snapshot s0 --output {tmp_path}/s0")
+    assert report["unreadable_ranges"] == [
+        {"offset_bytes": BLOCK_BYTES, "length_bytes": BLOCK_BYTES}]
+    is_equal = [(tmp_path / name).read_bytes() for name in ("s0", "s1")] == [
+        content[:BLOCK_BYTES] + bytes(BLOCK_BYTES) + content[2 * BLOCK_BYTES:], later_content]
+    assert is_equal

@@ -197,7 +197,7 @@ absl::Status copy_export_to_zeroed_volume(const ImageArguments& arguments,
 absl::Status fill_volume(PlacementClient& client, const ImageArguments& arguments,
                          const Transfer& transfer, ContentWriter write_volume) {
   REMORA_ASSIGN_OR_RETURN(const std::string uri, attach_for_transfer(client, arguments, transfer));
-  REMORA_RETURN_IF_ERROR(write_volume(uri));
+  REMORA_RETURN_IF_ERROR(write_volume(uri, transfer.id));
   proto::VolumeUpdate update;
   update.set_name(arguments.name);
   update.set_volume_id(transfer.volume_id);
@@ -251,49 +251,6 @@ absl::Status check_overwrite(const ImageArguments& arguments, const proto::Volum
         arguments.name, volume.owner()));
   }
   return absl::OkStatus();
-}
-
-// `verify_source` runs while the volume is attached but unchanged, so that no later command or
-// guest can write to it without invalidating this transfer. It returns the bytes of data.
-absl::Status replace_content(PlacementClient& client, const ImageArguments& arguments,
-                             const proto::VolumeStatus& volume, uint64_t size_bytes,
-                             absl::FunctionRef<absl::StatusOr<uint64_t>()> verify_source,
-                             ContentWriter write_volume) {
-  REMORA_RETURN_IF_ERROR(check_detach_quorum(client, volume));
-  defer_termination_signals();
-  const Transfer transfer = make_transfer(volume);
-  bool is_modified = false;
-  absl::Status status = fill_volume(client, arguments, transfer, [&](const std::string& uri) {
-    // A command on the wrong machine must fail before it changes the volume.
-    if (const auto writer = NbdWriter::open_export(uri, arguments.name); !writer.ok()) {
-      return describe_connection_failure(writer.status(), arguments.host);
-    }
-    REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, verify_source());
-    proto::VolumeUpdate update;
-    update.set_data_bytes(data_bytes);
-    update.set_name(arguments.name);
-    update.set_restore_transfer_id(transfer.id);
-    if (size_bytes > volume.size_bytes()) update.set_size_bytes(size_bytes);
-    REMORA_ASSIGN_OR_RETURN(const auto summary, client.call_idempotent(rpc::kStartRestore, update));
-    is_modified = true;
-    REMORA_ASSIGN_OR_RETURN(NbdWriter writer, NbdWriter::open_export(uri, arguments.name));
-    REMORA_RETURN_IF_ERROR(writer.zero_prefix(summary.size_bytes()));
-    return write_volume(uri);
-  });
-  if (status.ok()) return finish_transfer(client, arguments.name, transfer);
-  abort_transfer(client, arguments.name, transfer);
-  if (is_modified) {
-    print_diagnostic(
-        fmt::format("remora: volume {} is incomplete; repeat the restore", arguments.name));
-  }
-  return status;
-}
-
-absl::StatusOr<proto::VolumeStatus> get_volume_status(PlacementClient& client,
-                                                      const std::string& name) {
-  proto::NamedVolumeRequest request;
-  request.set_name(name);
-  return client.call_idempotent(rpc::kShowVolume, request);
 }
 
 absl::Status copy_volume_to_file(PlacementClient& client, const ImageArguments& arguments,
@@ -378,6 +335,46 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
   return status;
 }
 
+absl::Status modify_content(PlacementClient& client, const ImageArguments& arguments,
+                            const proto::VolumeStatus& volume, uint64_t size_bytes,
+                            absl::FunctionRef<absl::StatusOr<uint64_t>()> verify_source,
+                            ContentWriter write_volume) {
+  REMORA_RETURN_IF_ERROR(check_detach_quorum(client, volume));
+  defer_termination_signals();
+  const Transfer transfer = make_transfer(volume);
+  bool is_modified = false;
+  absl::Status status =
+      fill_volume(client, arguments, transfer, [&](const std::string& uri, uint64_t transfer_id) {
+        // A command on the wrong machine must fail before it changes the volume.
+        if (const auto writer = NbdWriter::open_export(uri, arguments.name); !writer.ok()) {
+          return describe_connection_failure(writer.status(), arguments.host);
+        }
+        REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, verify_source());
+        proto::VolumeUpdate update;
+        update.set_data_bytes(data_bytes);
+        update.set_name(arguments.name);
+        update.set_restore_transfer_id(transfer.id);
+        if (size_bytes > volume.size_bytes()) update.set_size_bytes(size_bytes);
+        REMORA_RETURN_IF_ERROR(client.call_idempotent(rpc::kStartRestore, update).status());
+        is_modified = true;
+        return write_volume(uri, transfer_id);
+      });
+  if (status.ok()) return finish_transfer(client, arguments.name, transfer);
+  abort_transfer(client, arguments.name, transfer);
+  if (is_modified) {
+    print_diagnostic(
+        fmt::format("remora: volume {} is incomplete; repeat the command", arguments.name));
+  }
+  return status;
+}
+
+absl::StatusOr<proto::VolumeStatus> get_volume_status(PlacementClient& client,
+                                                      const std::string& name) {
+  proto::NamedVolumeRequest request;
+  request.set_name(name);
+  return client.call_idempotent(rpc::kShowVolume, request);
+}
+
 CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(const SourceImage image, inspect_source(arguments));
   if (image.format == "qcow2") {
@@ -387,8 +384,9 @@ CommandResult import_volume(PlacementClient& client, const ImageArguments& argum
       REMORA_RETURN_IF_ERROR(open_verified_export(arguments.path).status());
     REMORA_RETURN_IF_ERROR(check_not_replaced(image.file));
   }
-  const auto write_volume =
-      std::bind_front(copy_to_zeroed_volume, "Importing", arguments, std::cref(image));
+  const auto write_volume = [&](const std::string& uri, uint64_t /*transfer_id*/) {
+    return copy_to_zeroed_volume("Importing", arguments, image, uri);
+  };
   REMORA_RETURN_IF_ERROR(
       import_content(client, arguments, image.size_bytes, write_volume, image.data_bytes));
   return describe_transfer(arguments, image.format, image.size_bytes,
@@ -430,12 +428,17 @@ CommandResult restore_volume(PlacementClient& client, const ImageArguments& argu
   if (!volume.ok()) {
     REMORA_ASSIGN_OR_RETURN(image.data_bytes, verify_source());
   }
-  const auto write_volume = [&](const std::string& uri) {
+  const auto write_volume = [&](const std::string& uri, uint64_t /*transfer_id*/) -> absl::Status {
+    if (volume.ok()) {
+      REMORA_ASSIGN_OR_RETURN(NbdWriter writer, NbdWriter::open_export(uri, arguments.name));
+      REMORA_RETURN_IF_ERROR(writer.start_zeroing(0, writer.get_size_bytes()));
+      REMORA_RETURN_IF_ERROR(writer.wait_for_writes());
+    }
     return source ? copy_export_to_zeroed_volume(arguments, *source, uri)
                   : copy_to_zeroed_volume("Restoring", arguments, image, uri);
   };
-  REMORA_RETURN_IF_ERROR(volume.ok() ? replace_content(client, arguments, *volume, image.size_bytes,
-                                                       verify_source, write_volume)
+  REMORA_RETURN_IF_ERROR(volume.ok() ? modify_content(client, arguments, *volume, image.size_bytes,
+                                                      verify_source, write_volume)
                                      : import_content(client, arguments, image.size_bytes,
                                                       write_volume, image.data_bytes));
   return describe_transfer(arguments, image.format, image.size_bytes,

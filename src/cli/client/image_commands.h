@@ -20,7 +20,8 @@ struct ImageArguments {
   bool allows_modified_export = false;
 };
 
-using ContentWriter = absl::FunctionRef<absl::Status(const std::string& nbd_uri)>;
+using ContentWriter =
+    absl::FunctionRef<absl::Status(const std::string& nbd_uri, uint64_t transfer_id)>;
 
 // Returns an empty string if neither the option nor the extension names a format.
 std::string get_stated_format(const ImageArguments& arguments);
@@ -36,6 +37,17 @@ absl::Status check_detach_quorum(PlacementClient& client, const proto::VolumeSta
 absl::Status import_content(PlacementClient& client, const ImageArguments& arguments,
                             uint64_t size_bytes, ContentWriter write_volume,
                             uint64_t data_bytes = 0);
+
+// The same for the existing, detached `volume`, which grows to `size_bytes`. A failure of
+// `write_volume` leaves it importing. `verify_source` runs while it is attached but unchanged, so
+// that no later command or guest can write to it without invalidating this transfer. It returns the
+// bytes of data, or zero if they are unknown.
+absl::Status modify_content(PlacementClient& client, const ImageArguments& arguments,
+                            const proto::VolumeStatus& volume, uint64_t size_bytes,
+                            absl::FunctionRef<absl::StatusOr<uint64_t>()> verify_source,
+                            ContentWriter write_volume);
+absl::StatusOr<proto::VolumeStatus> get_volume_status(PlacementClient& client,
+                                                      const std::string& name);
 
 CommandResult import_volume(PlacementClient& client, const ImageArguments& arguments);
 // Like an import, but follows an export's backing files, and can overwrite a volume.

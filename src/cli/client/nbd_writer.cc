@@ -39,6 +39,7 @@ absl::StatusOr<NbdWriter> NbdWriter::open_export(const std::string& uri, const s
   }
   nbd::ExportInfo info;
   REMORA_RETURN_IF_ERROR(writer.receive_bytes(view_mutable_struct(info)));
+  writer.size_bytes_ = info.size_bytes;
   return writer;
 }
 
@@ -46,12 +47,12 @@ absl::Status NbdWriter::start_write(uint64_t offset_bytes, std::string_view data
   return start_request(nbd::Command::kWrite, offset_bytes, data.size(), view_text(data));
 }
 
-absl::Status NbdWriter::zero_prefix(uint64_t size_bytes) {
-  for (uint64_t offset_bytes = 0; offset_bytes < size_bytes; offset_bytes += kGiB) {
-    REMORA_RETURN_IF_ERROR(start_request(nbd::Command::kWriteZeroes, offset_bytes,
-                                         std::min(kGiB, size_bytes - offset_bytes), {}));
+absl::Status NbdWriter::start_zeroing(uint64_t offset_bytes, uint64_t size_bytes) {
+  for (uint64_t position = 0; position < size_bytes; position += kGiB) {
+    REMORA_RETURN_IF_ERROR(start_request(nbd::Command::kWriteZeroes, offset_bytes + position,
+                                         std::min(kGiB, size_bytes - position), {}));
   }
-  return wait_for_writes();
+  return absl::OkStatus();
 }
 
 absl::Status NbdWriter::start_request(nbd::Command command, uint64_t offset_bytes,

@@ -20,10 +20,10 @@ class NbdWriter {
  public:
   static absl::StatusOr<NbdWriter> open_export(const std::string& uri, const std::string& name);
 
-  // May return before the write completes, so the ranges must be disjoint.
+  // These two may return before the write completes, so the ranges must be disjoint.
   absl::Status start_write(uint64_t offset_bytes, std::string_view data);
-  // Returns once the first `size_bytes` are durably zero.
-  absl::Status zero_prefix(uint64_t size_bytes);
+  absl::Status start_zeroing(uint64_t offset_bytes, uint64_t size_bytes);
+  uint64_t get_size_bytes() const { return size_bytes_; }
   // Completed writes are durable.
   absl::Status wait_for_writes(int max_pending_count = 0);
 
@@ -37,6 +37,7 @@ class NbdWriter {
   absl::Status receive_bytes(MutableBytes bytes);
 
   FileDescriptor socket_;
+  uint64_t size_bytes_ = 0;
   int pending_count_ = 0;
 };
 

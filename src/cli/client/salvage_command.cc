@@ -8,6 +8,7 @@
 #include "cli/client/progress_bar.h"
 #include "cli/client/volume_commands.h"
 #include "config/sizes.h"
+#include "metadata/snapshots.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
 #include "proto/backup.pb.h"
@@ -72,7 +73,8 @@ class Salvage {
   Salvage(ClusterAccess& access, recovery::ReplicaReader& reader,
           const recovery::SalvageSurvey& survey)
       : reader_(reader), survey_(survey), merger_(reader, survey) {
-    const metadata::Ancestors& ancestors = metadata::get_ancestors(survey.record);
+    const metadata::Ancestors& ancestors = metadata::get_ancestors(
+        survey.record, survey.is_snapshot ? survey.end.value() : UINT64_MAX);
     if (!ancestors.empty()) parent_.emplace(access, ancestors);
   }
 
@@ -103,7 +105,8 @@ class Salvage {
   }
 
   absl::Status copy_to_volume(PlacementClient& client, const SalvageArguments& arguments) {
-    const auto write_volume = [&](const std::string& uri) -> absl::Status {
+    const auto write_volume = [&](const std::string& uri,
+                                  uint64_t /*transfer_id*/) -> absl::Status {
       absl::StatusOr<NbdWriter> writer = NbdWriter::open_export(uri, arguments.target_name);
       if (!writer.ok()) return describe_connection_failure(writer.status(), arguments.host);
       REMORA_RETURN_IF_ERROR(copy_chunks(std::bind_front(&NbdWriter::start_write, &*writer)));
@@ -139,10 +142,12 @@ class Salvage {
                                                       : "Salvaged {} of volume {} to {}.\n"),
                     format_size(salvaged_bytes_), arguments.name, target)};
     describe_members(output);
-    output.text += fmt::format("The last write found has sequence {}. {}\n", survey_.end,
-                               survey_.may_lack_later_writes
-                                   ? "Later writes may have been acknowledged, and are missing."
-                                   : "No later write was acknowledged.");
+    output.text +=
+        fmt::format("The last write found has sequence {}. {}\n", survey_.end,
+                    survey_.is_snapshot ? "It ends snapshot " + arguments.snapshot_name + "."
+                    : survey_.may_lack_later_writes
+                        ? "Later writes may have been acknowledged, and are missing."
+                        : "No later write was acknowledged.");
     describe_ranges("outdated_ranges", "May be outdated", get_blocks(survey_.outdated_chunks),
                     output);
     describe_ranges("unreadable_ranges", "Unreadable", merger_.get_unreadable_blocks(), output);
@@ -212,8 +217,8 @@ class Salvage {
 
 absl::StatusOr<proto::VolumeSources> find_sources(PlacementClient& client,
                                                   const SalvageArguments& arguments) {
-  // No owner changes a replica with lost writes, so its volume may be served.
-  if (arguments.reads_lost_writes) {
+  // No owner changes a snapshot or a replica with lost writes, so the volume may be served.
+  if (arguments.reads_lost_writes || !arguments.snapshot_name.empty()) {
     proto::VolumeSourcesRequest request;
     request.set_name(arguments.name);
     return client.call_idempotent(rpc::kFindVolumeSources, request);
@@ -233,9 +238,14 @@ CommandResult salvage_volume(PlacementClient& client, const SalvageArguments& ar
 
   REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
   HostReplicaReader reader(access->get_loop(), access->get_network(), sources);
-  REMORA_ASSIGN_OR_RETURN(const auto survey, arguments.reads_lost_writes
-                                                 ? survey_lost_writes(reader, sources)
-                                                 : survey_sources(reader, sources));
+  REMORA_ASSIGN_OR_RETURN(auto survey, arguments.reads_lost_writes
+                                           ? survey_lost_writes(reader, sources)
+                                           : survey_sources(reader, sources));
+  if (!arguments.snapshot_name.empty()) {
+    REMORA_ASSIGN_OR_RETURN(const auto snapshot, metadata::get_usable_snapshot(
+                                                     sources.record(), arguments.snapshot_name));
+    REMORA_RETURN_IF_ERROR(restrict_to_snapshot(reader, snapshot, survey));
+  }
 
   Salvage salvage(*access, reader, survey);
   if (arguments.is_dry_run) {
@@ -247,7 +257,7 @@ CommandResult salvage_volume(PlacementClient& client, const SalvageArguments& ar
     REMORA_RETURN_IF_ERROR(salvage.copy_to_volume(client, arguments));
   }
   // Without this, `volume delete --force` is refused and names the remedy. The copy is unaffected.
-  if (!arguments.is_dry_run && !arguments.reads_lost_writes) {
+  if (!arguments.is_dry_run && !arguments.reads_lost_writes && !survey.is_snapshot) {
     proto::VolumeRecord record = sources.record();
     record.set_committed_sequence(survey.end.value());
     client.call_idempotent(rpc::kFinishSalvage, record).IgnoreError();

@@ -13,6 +13,8 @@ namespace remora::cli {
 // A dry run ignores `target_name` and `output_path`.
 struct SalvageArguments {
   std::string name;
+  std::string snapshot_name;  // Empty selects the current content.
+
   std::string target_name;
   std::string host;  // To which the target volume is attached.
   std::string output_path;

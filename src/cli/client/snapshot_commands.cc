@@ -4,9 +4,11 @@
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
+#include "cli/client/image_commands.h"
 #include "cli/client/progress_bar.h"
 #include "config/sizes.h"
 #include "metadata/snapshots.h"
+#include "os/interrupt.h"
 
 namespace remora::cli {
 namespace {
@@ -55,6 +57,45 @@ absl::Status attach_for_rollback(PlacementClient& client, const proto::VolumeSta
     if (!absl::IsFailedPrecondition(status)) break;
   }
   return status;
+}
+
+absl::StatusOr<uint64_t> run_rollback(PlacementClient& client, const proto::SnapshotName& snapshot,
+                                      uint64_t transfer_id) {
+  proto::SnapshotRequest request = make_request(snapshot, "");
+  request.set_transfer_id(transfer_id);
+  ProgressBar bar("Rolling back");
+  for (;; request.set_is_repeated(true)) {
+    REMORA_ASSIGN_OR_RETURN(const auto progress,
+                            client.call_idempotent(rpc::kRollBackVolume, request));
+    if (progress.is_finished()) return progress.rewritten_bytes();
+    if (is_interrupted()) return absl::CancelledError("interrupted; repeat the command");
+    bar.set_fraction(static_cast<double>(progress.scanned_bytes()) /
+                     static_cast<double>(progress.size_bytes()));
+  }
+}
+
+absl::StatusOr<uint64_t> attach_and_roll_back(PlacementClient& client,
+                                              const proto::SnapshotName& snapshot,
+                                              bool requires_import) {
+  REMORA_ASSIGN_OR_RETURN(const auto volume, get_volume_status(client, snapshot.volume()));
+  REMORA_RETURN_IF_ERROR(check_rollback(volume, snapshot.name()));
+  defer_termination_signals();
+  const uint64_t transfer_id = client.draw_id();
+  const auto rewritten_bytes = [&]() -> absl::StatusOr<uint64_t> {
+    REMORA_RETURN_IF_ERROR(attach_for_rollback(client, volume, transfer_id));
+    // The attachment keeps that state from changing.
+    REMORA_ASSIGN_OR_RETURN(const auto attached, get_volume_status(client, volume.name()));
+    if (requires_import && !attached.is_importing())
+      return absl::AbortedError(
+          fmt::format("another command has changed volume '{}'", volume.name()));
+    return run_rollback(client, snapshot, transfer_id);
+  }();
+  // The attachment may exist even if the attach has failed.
+  proto::DetachVolumeRequest detach;
+  detach.set_name(volume.name());
+  detach.set_transfer_id(transfer_id);
+  const absl::Status detach_status = client.call_idempotent(rpc::kDetachVolume, detach).status();
+  return rewritten_bytes.ok() && !detach_status.ok() ? detach_status : rewritten_bytes;
 }
 
 }  // namespace
@@ -142,39 +183,17 @@ CommandResult detach_snapshot(PlacementClient& client, const SnapshotArguments& 
   return describe_completion(arguments.snapshot, "Detached");
 }
 
-absl::StatusOr<uint64_t> run_rollback(PlacementClient& client, const proto::SnapshotName& snapshot,
-                                      uint64_t transfer_id) {
-  proto::SnapshotRequest request = make_request(snapshot, "");
-  request.set_transfer_id(transfer_id);
-  ProgressBar bar("Rolling back");
-  for (;; request.set_is_repeated(true)) {
-    REMORA_ASSIGN_OR_RETURN(const auto progress,
-                            client.call_idempotent(rpc::kRollBackVolume, request));
-    if (progress.is_finished()) return progress.rewritten_bytes();
-    bar.set_fraction(static_cast<double>(progress.scanned_bytes()) /
-                     static_cast<double>(progress.size_bytes()));
-  }
+CommandResult roll_back_volume(PlacementClient& client, const SnapshotArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(
+      const uint64_t rewritten_bytes,
+      attach_and_roll_back(client, arguments.snapshot, /*requires_import=*/false));
+  Output output = describe_completion(arguments.snapshot, "Rolled back to");
+  output.json["rewritten_bytes"] = rewritten_bytes;
+  return output;
 }
 
-CommandResult roll_back_volume(PlacementClient& client, const SnapshotArguments& arguments) {
-  proto::NamedVolumeRequest query;
-  query.set_name(arguments.snapshot.volume());
-  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_idempotent(rpc::kShowVolume, query));
-  REMORA_RETURN_IF_ERROR(check_rollback(volume, arguments.snapshot.name()));
-  const uint64_t transfer_id = client.draw_id();
-  const absl::Status attach_status = attach_for_rollback(client, volume, transfer_id);
-  const absl::StatusOr<uint64_t> rewritten_bytes =
-      attach_status.ok() ? run_rollback(client, arguments.snapshot, transfer_id) : attach_status;
-  // The attachment may exist even if the attach has failed.
-  proto::DetachVolumeRequest detach;
-  detach.set_name(volume.name());
-  detach.set_transfer_id(transfer_id);
-  const absl::Status detach_status = client.call_idempotent(rpc::kDetachVolume, detach).status();
-  REMORA_RETURN_IF_ERROR(rewritten_bytes.status());
-  REMORA_RETURN_IF_ERROR(detach_status);
-  Output output = describe_completion(arguments.snapshot, "Rolled back to");
-  output.json["rewritten_bytes"] = *rewritten_bytes;
-  return output;
+absl::Status roll_back_import(PlacementClient& client, const proto::SnapshotName& snapshot) {
+  return attach_and_roll_back(client, snapshot, /*requires_import=*/true).status();
 }
 
 }  // namespace remora::cli

@@ -10,8 +10,9 @@ namespace remora::cli {
 struct SnapshotArguments {
   proto::SnapshotName snapshot;
   std::vector<std::string> names;  // Of a creation, each as VOLUME@SNAPSHOT.
-  std::string volume;              // Of a listing. Empty selects all.
+  std::string volume;              // Of a receive, or of a listing, where empty selects all.
   std::string host;
+  std::string base_name;  // Of an incremental send.
 };
 
 using SnapshotStatuses = google::protobuf::RepeatedPtrField<proto::SnapshotStatus>;
@@ -26,8 +27,7 @@ CommandResult attach_snapshot(PlacementClient& client, const SnapshotArguments& 
 CommandResult detach_snapshot(PlacementClient& client, const SnapshotArguments& arguments);
 CommandResult roll_back_volume(PlacementClient& client, const SnapshotArguments& arguments);
 
-// Rolls back a volume that is attached for `transfer_id`. Returns the rewritten bytes.
-absl::StatusOr<uint64_t> run_rollback(PlacementClient& client, const proto::SnapshotName& snapshot,
-                                      uint64_t transfer_id);
+// As roll_back_volume(), but fails unless an import has left the volume incomplete.
+absl::Status roll_back_import(PlacementClient& client, const proto::SnapshotName& snapshot);
 
 }  // namespace remora::cli

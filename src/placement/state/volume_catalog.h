@@ -87,10 +87,8 @@ class VolumeCatalog {
   std::map<VolumeId, DirectDestination> direct_destinations_;    // Until a later epoch is recorded.
   std::map<uint64_t, int> clone_counts_;                         // By snapshot id.
   uint64_t reserved_sector_count_ = 0;
-  std::map<VolumeId, DirectDestination> direct_destinations_;  // Until a later epoch is recorded.
   int snapshot_count_ = 0;
   int clone_count_ = 0;
-  std::map<uint64_t, int> clone_counts_;  // By snapshot id.
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
 };

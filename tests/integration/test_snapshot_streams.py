@@ -1,0 +1,228 @@
+"""`remora snapshot send` and `receive`."""
+
+import os
+import re
+import shutil
+import socket
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.integration.test_snapshots import check_snapshots, create_history
+from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError, run_cluster
+from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest
+from tests.support.volume import Volume
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "snapshot-streams.md"
+
+
+def make_command(cluster, arguments):
+    return [BUILD_DIRECTORY / "remora", "snapshot", *arguments.split(),
+            "--cluster", cluster.directory]
+
+
+def run_stream_command(cluster, arguments, stream=b""):
+    result = subprocess.run(make_command(cluster, arguments), input=stream, capture_output=True,
+                            timeout=TIMEOUT_S)
+    assert result.returncode >= 0, result.stderr
+    if result.returncode != 0:
+        raise CommandError(result.stderr.decode())
+    return result.stdout
+
+
+def send_snapshot(cluster, arguments):
+    return run_stream_command(cluster, f"send {arguments}")
+
+
+def receive_snapshot(cluster, stream, name="copy"):
+    run_stream_command(cluster, f"receive {name} --host host1", stream)
+
+
+def read_volume(cluster, name):
+    handle = connect_nbd(cluster.run(f"volume attach {name} --host host2")["nbd_uri"])
+    content = handle.pread(handle.get_size(), 0)
+    cluster.run(f"volume detach {name}")
+    return content
+
+
+def compute_crc32c(data, checksum):
+    checksum ^= 0xffffffff
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = (checksum >> 1) ^ (0x82f63b78 * (checksum & 1))
+    return checksum ^ 0xffffffff
+
+
+def decode_frames(stream):
+    """Follows docs/snapshot-streams.md. Yields kind, first block, block count and payload."""
+    assert struct.unpack_from("<8sQ", stream) == (b"RMRASNAP", 1)
+    offset, checksum = 16, 0
+    while offset < len(stream):
+        kind, payload_bytes, first_block, block_count = struct.unpack_from("<IIQQ", stream, offset)
+        end_offset = offset + 24 + payload_bytes
+        checksum = compute_crc32c(stream[offset:end_offset], checksum)
+        assert struct.unpack_from("<I", stream, end_offset) == (checksum,)
+        yield kind, first_block, block_count, stream[offset + 24:end_offset]
+        offset = end_offset + 4
+
+
+def test_incremental_has_the_documented_format_and_only_the_changes(cluster):
+    guest = create_filled_guest(cluster, 8 * MIB)
+    cluster.run("snapshot create db@s0")
+    guest.write(5 * BLOCK_BYTES)
+    guest.trim(MIB, 2 * MIB)
+    cluster.run("snapshot create db@s1")
+    expected_block = bytes(guest.expected[5 * BLOCK_BYTES:6 * BLOCK_BYTES])
+    guest.fill()
+    header, *frames = decode_frames(send_snapshot(cluster, "db@s1 --since s0"))
+    assert header[:3] == (1, 0, 0) and header[3][24:] == b"s1"
+    assert struct.unpack_from("<Q", header[3]) == (8 * MIB,)
+    assert frames == [(2, 5, 1, expected_block), (3, 256, 512, b""), (4, 0, 0, b"")]
+
+
+def test_another_cluster_receives_each_snapshot_and_sends_one_back(cluster):
+    guest, contents = create_history(cluster)
+    guest.volume.run("resize", f"--size {9 * MIB + 512}")
+    guest.expected += bytes(MIB + 512)
+    guest.connect(guest.uri)
+    guest.write(9 * MIB, 512)
+    cluster.run("snapshot create db@s3")
+    contents["db@s3"] = bytes(guest.expected)
+    guest.volume.run("detach")
+    with run_cluster("--nodes 3") as other:
+        for arguments in ("db@s0", "db@s1 --since s0", "db@s2 --since s1", "db@s3 --since s2"):
+            receive_snapshot(other, send_snapshot(cluster, arguments), "db")
+        check_snapshots(other, contents)
+        connect_nbd(other.run("volume attach db --host host0")["nbd_uri"]).pwrite(b"x" * 512, 0)
+        other.run("snapshot create db@s4")
+        receive_snapshot(cluster, send_snapshot(other, "db@s4 --since s3"), "db")
+    is_equal = read_volume(cluster, "db") == b"x" * 512 + contents["db@s3"][512:]
+    assert is_equal
+
+
+def test_damaged_stream_is_refused_and_the_command_can_be_repeated(cluster):
+    _, contents = create_history(cluster)
+    for name, arguments in (("s0", "db@s0"), ("s1", "db@s1 --since s0")):
+        stream = send_snapshot(cluster, arguments)
+        corrupt_stream = bytearray(stream)
+        corrupt_stream[len(stream) * 3 // 4] ^= 1
+        for damaged, message in ((b"", "truncated"), (bytes(100), "not a stream"),
+                                 (stream[:-28], "truncated"), (corrupt_stream, "corrupt"),
+                                 (stream + stream, "data follows")):
+            with pytest.raises(CommandError, match=message):
+                receive_snapshot(cluster, damaged)
+            if name == "s0":
+                assert len(cluster.run("volume list")["volumes"]) == 1
+            else:
+                is_unchanged = read_volume(cluster, "copy") == contents["db@s0"]
+                assert is_unchanged, message
+        receive_snapshot(cluster, stream)
+    check_snapshots(cluster, {"copy@s0": contents["db@s0"], "copy@s1": contents["db@s1"]})
+
+
+def test_killed_receive_is_undone_by_the_next(cluster):
+    """The second stream does not overwrite the block that the first has written."""
+    guest = create_filled_guest(cluster, 8 * MIB)
+    cluster.run("snapshot create db@s0")
+    guest.write(0, 4 * MIB)
+    cluster.run("snapshot create db@s1")
+    for name in ("copy", "branch"):
+        receive_snapshot(cluster, send_snapshot(cluster, "db@s0"), name)
+    cluster.run("snapshot create branch@s2")
+    with subprocess.Popen(make_command(cluster, "receive copy --host host1"),
+                          stdin=subprocess.PIPE) as process:
+        process.stdin.write(send_snapshot(cluster, "db@s1 --since s0")[:-28])
+        process.stdin.flush()
+        process.kill()
+    stream = send_snapshot(cluster, "branch@s2 --since s0")
+    with pytest.raises(CommandError, match="detach it"):
+        receive_snapshot(cluster, stream)
+    cluster.run("volume detach copy")
+    receive_snapshot(cluster, stream)
+    is_equal = read_volume(cluster, "copy") == read_volume(cluster, "branch")
+    assert is_equal
+
+
+def test_wrong_base_and_modified_target_are_refused(cluster):
+    _, contents = create_history(cluster)
+    full_stream = send_snapshot(cluster, "db@s0")
+    stream = send_snapshot(cluster, "db@s1 --since s0")
+    receive_snapshot(cluster, full_stream)
+    Guest(Volume(cluster, "other", 8 * MIB)).volume.run("detach")
+    cluster.run("snapshot create other@s0")
+    for arguments, message in (
+            ((full_stream,), "already exists"), ((stream, "other"), "lacks the stream's base"),
+            ((stream, "missing"), "does not exist"),
+            ((send_snapshot(cluster, "db@s2 --since s1"),), "lacks the stream's base")):
+        with pytest.raises(CommandError, match=message):
+            receive_snapshot(cluster, *arguments)
+    for arguments, message in (("db@s0 --since s1", "not older"), ("db@s0 --json", "--json"),
+                               ("db@s1 --since missing", "does not exist")):
+        with pytest.raises(CommandError, match=message):
+            send_snapshot(cluster, arguments)
+
+    connect_nbd(cluster.run("volume attach copy --host host0")["nbd_uri"]).pwrite(b"x" * 512, 0)
+    cluster.run("volume detach copy --force")
+    with pytest.raises(CommandError, match="has been modified"):
+        receive_snapshot(cluster, stream)
+    assert read_volume(cluster, "copy")[:512] == b"x" * 512
+    cluster.run("volume rollback copy@s0")
+    receive_snapshot(cluster, stream)
+    check_snapshots(cluster, {"copy@s0": contents["db@s0"], "copy@s1": contents["db@s1"]})
+
+
+@pytest.fixture(params=["directory", "s3"])
+def remote_environment(request, tmp_path):
+    """Configures rclone's remote `backups`, and nothing else."""
+    environment = {"PATH": f"{BUILD_DIRECTORY}:{os.environ['PATH']}", "HOME": str(tmp_path)}
+    if request.param == "directory":
+        yield environment | {"RCLONE_CONFIG_BACKUPS_TYPE": "alias",
+                             "RCLONE_CONFIG_BACKUPS_REMOTE": str(tmp_path / "objects")}
+        return
+    if shutil.which("minio") is None:
+        pytest.skip("minio is not installed; Debian 12 has no package of it")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    with subprocess.Popen(
+            ["minio", "server", "--quiet", "--address", address, "--console-address", "127.0.0.1:0",
+             tmp_path / "objects"],
+            env=environment | {"MINIO_ROOT_USER": "test", "MINIO_ROOT_PASSWORD": "test-secret",
+                               "MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}) as server:
+        try:
+            environment |= {f"RCLONE_CONFIG_BACKUPS_{key}": value for key, value in {
+                "TYPE": "s3", "PROVIDER": "Minio", "ENDPOINT": f"http://{address}",
+                "ENV_AUTH": "false", "ACCESS_KEY_ID": "test",
+                "SECRET_ACCESS_KEY": "test-secret"}.items()}
+            wait_until(lambda: subprocess.run(["rclone", "mkdir", "backups:remora"],
+                                              env=environment).returncode == 0,
+                       description="the S3 server")
+            yield environment
+        finally:
+            server.terminate()
+
+
+def test_documented_scripts_keep_two_chains_and_restore_the_last(cluster, remote_environment):
+    backup_script, restore_script = re.findall(r"```bash\n(.*?)```", DOCUMENT_PATH.read_text(),
+                                               re.DOTALL)
+    environment = remote_environment | {"REMORA_CLUSTER": str(cluster.directory)}
+
+    def run_script(script):
+        return subprocess.run(["bash", "-c", script], env=environment, check=True, text=True,
+                              stdout=subprocess.PIPE, timeout=TIMEOUT_S).stdout
+
+    guest = create_filled_guest(cluster, 12 * MIB, "data")
+    for day in range(1, 7):
+        guest.write(day * MIB, 2 * BLOCK_BYTES)
+        script = re.sub(r"(?m)^name=.*", f"name=nightly-{day}", backup_script)
+        run_script(re.sub(r"chain_length=\d+ chain_count=\d+", "chain_length=2 chain_count=2",
+                          script))
+    assert sorted(run_script("rclone lsf -R --files-only backups:remora/data").split()) == [
+        "nightly-3/nightly-3", "nightly-3/nightly-4", "nightly-5/nightly-5", "nightly-5/nightly-6"]
+    assert [entry["name"] for entry in cluster.run("snapshot list")["snapshots"]] == ["nightly-6"]
+    run_script(restore_script)
+    is_equal = read_volume(cluster, "data-restored") == guest.expected
+    assert is_equal
