@@ -16,7 +16,7 @@ SIZES = {"1 GiB": GIB, "16 TiB": 16 * 1024 * GIB}
 DATA_BYTES = 512 * MIB
 CAPACITY_BYTES = 3 * GIB
 CREATION_COUNT = 20
-SNAPSHOT_INTERVAL_S = 0.25
+WINDOW_MARGIN_S = 0.05
 DRAIN_SNAPSHOT_COUNT = 32
 HISTORY_ROUND_S = 0.03
 
@@ -50,26 +50,27 @@ def measure_guest_writes(run: Run) -> Iterator[Figure]:
         guest = remora.attach_guest("db", DATA_BYTES)
         remora.attach_guest("wal", DATA_BYTES, "host1")
         guest.prefill(is_aged=False)
-        reference: dict[str, float] = {}
-        for label, command in (("No snapshot", "volume show db"),
-                               ("One disk", "snapshot create db@one{0}"),
-                               ("Two disks", "snapshot create db@two{0} wal@two{0}")):
-            with guest.run_background_load(
-                    f"--write-rate {run.options.write_rate} --seed {run.seed}") as result:
-                for index in range(int(run.options.duration / SNAPSHOT_INTERVAL_S)):
+        commands = {"No snapshot": "volume show db", "One disk": "snapshot create db@one{0}",
+                    "Two disks": "snapshot create db@two{0} wal@two{0}"}
+        maxima_us: dict[str, list[float]] = {label: [] for label in commands}
+        for index in range(CREATION_COUNT):
+            for label, command in commands.items():
+                with guest.run_background_load(f"--write-rate {run.options.write_rate} "
+                                               f"--seed {1000 * run.seed + index}") as result:
+                    time.sleep(WINDOW_MARGIN_S)
                     remora.run_cli(command.format(index))
-                    time.sleep(SNAPSHOT_INTERVAL_S)
-            for name in ("p50", "p99", "p999", "max"):
-                yield Figure(f"{label}, write {name} (µs)", result["write"][f"{name}_us"],
-                             reference.get(f"{name}_us"), "no snapshot")
-            reference = reference or result["write"]
+                    time.sleep(WINDOW_MARGIN_S)
+                maxima_us[label].append(result["write"]["max_us"])
         guest.verify()
+    for label, values_us in maxima_us.items():
+        yield Figure(f"{label}, longest write, median (µs)", statistics.median(values_us))
+        yield Figure(f"{label}, longest write, max (µs)", max(values_us))
 
 
 def measure_drain(snapshot_count: int, run: Run) -> Iterator[Figure]:
     """Both variants write the same history. The snapshot in its middle is deleted in the drain."""
     options = run.options
-    with run.start_cluster(CAPACITY_BYTES, "--nodes 6") as remora:
+    with run.start_cluster(CAPACITY_BYTES) as remora:
         generator = Generator(make_command(
             remora.bench_path,
             f"drain --interactive --json --quiet --mode first-write --size {DATA_BYTES} "

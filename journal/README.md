@@ -17,6 +17,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [local-reads](local-reads.md): Keeping reads local beside a long tail.
 - [clones](clones.md): A parent reference and one cache per host.
 - [snapshot-protocol](snapshot-protocol.md): Taking a snapshot of one instant.
+- [snapshot-streams](snapshot-streams.md): Sending snapshots through a pipe.
 - [volume-resize](volume-resize.md): Growing a volume that is in use.
 - [witnesses](witnesses.md): Membership changes that need no trust in etcd.
 - [lease-margin](lease-margin.md): The read lease's margin for slewed clocks.
