@@ -93,7 +93,7 @@ void SnapshotClient::send_clone_command(MonitoredVolume& volume) {
 
 template <class Request, class Response, class Function>
 void SnapshotClient::call_leader(const rpc::Method<Request, Response>& method,
-                                 const Request& request, Function on_success) {
+                                 const Request& request, const Function& on_success) {
   const std::string description =
       spdlog::should_log(spdlog::level::info) ? request.ShortDebugString() : "";
   spdlog::info("{} {}", method.name, description);

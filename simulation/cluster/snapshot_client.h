@@ -46,7 +46,7 @@ class SnapshotClient {
   std::unique_ptr<SnapshotReader> open_reader(const proto::Ancestor& layer);
   template <class Request, class Response, class Function>
   void call_leader(const rpc::Method<Request, Response>& method, const Request& request,
-                   Function on_success);
+                   const Function& on_success);
   void continue_read(std::list<Read>::iterator read);
 
   Cluster& cluster_;

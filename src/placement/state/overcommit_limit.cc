@@ -53,7 +53,7 @@ uint64_t OvercommitLimit::get_recorded_bytes(VolumeId volume) const {
 
 absl::StatusOr<OvercommitLimit::Hold> OvercommitLimit::reserve_growth(
     const proto::VolumeRecord& next) {
-  const auto growth = std::make_shared<const Growth>(
+  auto growth = std::make_shared<const Growth>(
       Growth{VolumeId(next.id()), metadata::compute_reserved_bytes(next)});
   if (!max_ratio_ || growth->reserved_bytes <= get_recorded_bytes(growth->volume)) return Hold();
 
