@@ -97,6 +97,9 @@ A sequential batch is one request however large it grows, so it adapts to a slow
 
 The thin p99 across a drain is still unexplained. In one run each, with heavy steal, it was 1,300 ms, and 180 ms without punching holes. That points to the
 deallocation of the source's replica on a file system mounted with `discard`, but the noise was as large as the difference.
+A direct test supports it for the median only. While three hosts on one such disk deallocated a volume of 600 MiB, another volume's p50 at 3,000 writes/s rose
+from 1.3 to 1.4 ms to 2.4 to 2.8 ms in each of three rounds, and its p99 stayed within the noise of 6 to 88 ms. Deallocation pauses only 1 ms per MiB.
+The next step is the proportional pause of [discards](discards.md), also in an idle store, because hosts of a dev cluster share the disk.
 
 ### Victims by age
 
