@@ -1,4 +1,7 @@
 // remora-live-fleet: the simulated hosts of `python3 -m bench.control_plane`. See docs/scale.md.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <iostream>
@@ -53,6 +56,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--registration-storm", storm_coalesces_updates,
                  "Only rewrite and watch the host records, with coalescing `on` or `off`");
   CLI11_PARSE(app, argument_count, arguments);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("fleet"));  // The driver reads stdout.
   std::signal(SIGPIPE, SIG_IGN);
   const absl::Status status = remora::fleet::run_fleet(directory, options, storm_coalesces_updates);
   if (status.ok()) return EXIT_SUCCESS;
