@@ -20,6 +20,13 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr int kMinHostCount = kCopyCount - 1;  // etcd has the third copy.
 
+// Addresses differ between runs, and the first member's error is reported.
+struct ByReplicaId {
+  bool operator()(const proto::Member* left, const proto::Member* right) const {
+    return left->replica_id() < right->replica_id();
+  }
+};
+
 class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmation> {
  public:
   ChangeConfirmation(Context context, const Lifetime& lifetime, VersionedVolume volume,
@@ -210,7 +217,7 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
   std::set<std::string> called_hosts_;
   std::set<std::string> confirmed_hosts_;
   // The last failure of each.
-  std::map<const proto::Member*, absl::Status> unconfirmed_members_;
+  std::map<const proto::Member*, absl::Status, ByReplicaId> unconfirmed_members_;
 };
 
 }  // namespace
