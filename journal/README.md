@@ -90,6 +90,8 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [write-roofline](write-roofline.md): What a write costs, and the variants tried on a full host.
 - [io-threads](io-threads.md): A host's threads and their bottlenecks.
 - [shared-cores](shared-cores.md): How I/O threads get a core beside busy guests.
+- [volume-thread](volume-thread.md): What the slowest writes of `real` wait for.
+- [closed-loop-polling](closed-loop-polling.md): Priority and polling on idle hosts.
 - [movable-volumes](movable-volumes.md): Moving a busy volume to another thread.
 - [copies-and-tls-records](copies-and-tls-records.md): Buffers by reference, and a TLS record layer.
 - [sharing-a-host](sharing-a-host.md): Stall detection, and isolation between volumes.

@@ -30,4 +30,16 @@ The thresholds are untuned: loads between 10 and 40% were not measured.
 
 ## Results
 
-RESULTS
+Three hosts with two I/O threads each and thin stores on tmpfs, on 16 cores of a shared machine, over NBD. One run each, consecutively.
+They have polling, but still real-time priority outside it. The newer build also has the changes of [volume-thread.md](volume-thread.md).
+
+| 4 KiB requests | Before: per second, p50 in µs | After | CPU per request on three hosts, µs |
+|---|---|---|---|
+| Writes, depth 1 | 4,231, 202 | 12,286, 71 | 363, then 334 |
+| Depth 8 | 24,892, 258 | 58,714, 122 | 98, then 74 |
+| Depth 128 | 76,524, 1,360 | 100,167, 1,262 | 45, then 45 |
+| Reads, depth 1 | 18,852, 42 | 31,449, 29 | 45, then 65 |
+
+Two further runs after the change had 14,500 and 15,000 at depth 1, 47,800 and 48,700 at depth 8, and 46,700 and 106,000 at depth 128.
+20,000 independent writes/s beside 5,000 reads/s cost 109 to 130 µs per write, so they start no polling. The target of 60 is missed.
+1,000 requests/s cost their host 0.17 to 0.19 cores, against 0.23 before and a target of 0.1.

@@ -67,6 +67,8 @@ closed-loop guests was tested only with simulated arrivals.
 
 ## What remains
 
+[volume-thread.md](volume-thread.md) and [closed-loop-polling.md](closed-loop-polling.md) continue from this list.
+
 - With the page log, and pacing at 125 µs, `real` had a p99 of 1.04 ms across the drain (16 cores, scale 0.25), and cost 181 µs per write.
   Each store's thread used 0.7 cores, including cleaning. No I/O thread waited for more than 1% of the time.
 - 1,000 requests/s cost the host 0.16 cores, or 0.135 with one I/O thread; the target is 0.1. Half of that profile is

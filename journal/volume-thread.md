@@ -75,7 +75,17 @@ The commits marked "(temporary)" have these switches. Write p99 in ms, at scale 
 3. **Reply before reading new requests.** Slow writes had waited 140 to 200 µs for the guest's socket after their acknowledgements.
 4. **A timerfd, and no expiring hedge timers** for requests that have completed.
 
-RESULTS
+One run each on 16 cores of a machine that was also compiling, at scale 0.15:
+
+| Variant | Before | During | After | Demotions | A member's thread, cores | Steal |
+|---|---|---|---|---|---|---|
+| All four | 3.08 | 3.15 | 1.50 | 0 | 0.67 | 0.19 |
+| Without 2 | 1.84 | 1.78 | 2.20 | 0 | 0.72 | 0.05 |
+| Without 1 | 5.87 | 4.49 | 2.05 | 52 | 0.71 | 0.07 |
+
+The pauses end the demotions. **Holding shows no gain here**: its run was the worse one, but also before the drain, where nothing is held.
+It also gives up the benefit of committing on the fastest three of four. To time it, return false from `WriteStream::may_hold_frame()`.
+Change 3 was not timed alone. Change 4's timerfd lowered the CPU per write from 218 to 206 µs in one pair of runs.
 
 ## Faults found on the way
 
