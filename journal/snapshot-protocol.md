@@ -50,3 +50,25 @@ right only because `deletion_id` is random, which the model had omitted. It must
 
 `model/snapshots.pml` has 5.1 million states, and a violation without each of its six rules. 9,000 simulator seeds with snapshots passed.
 They create, read and delete snapshots, but neither attach nor roll back: `test_snapshot_model.py` does that on real daemons, with restarts as the only fault.
+
+Each of the nine mutations fails its scenario with every seed. The group's scenario first used random network outliers, and passed without the hold in
+all three variants. It now stalls the link between the two owners. PostgreSQL recovers from a snapshot of its two disks under pgbench (`test_database_backup.py`).
+
+## Measurements
+
+`bench.snapshots` on 8 cores of a shared machine, with five hosts on tmpfs, so no figure includes a device's sync. Median and range of three runs.
+
+| Measure | Target | Result |
+|---|---|---|
+| `snapshot create` at 1 GiB: median; maximum of 20 | 100 ms | 24 ms (23 to 25); 32 ms (30 to 39) |
+| The same at 16 TiB | 100 ms | 20 ms (16 to 26); 25 ms (22 to 30) |
+| Longest write at 20,000/s around `volume show`, median of 20 | | 1.7 ms (1.3 to 2.4) |
+| The same around a snapshot of one disk | 2 ms | 2.1 ms (2.0 to 2.4) |
+| The same for two disks on two hosts | 2 ms | 2.6 ms (2.0 to 2.7) |
+
+The 2 ms are narrowly missed, where the control alone takes 1.7. The worst of the 20 was 4 to 11 ms with snapshots, and 4 to 15 ms without.
+A single disk's cut delays no write by design, and a group's by one round trip. Each member also logs the record once. Their shares were not measured.
+The first version of this row reported the maximum of 3 s, which measured only the machine's stalls: 152 ms without snapshots.
+
+The drain rows gave no usable ratio. Other load put the p99 *before* the drain between 2 and 390 ms, in both variants. The copy took about
+twice as long with 32 snapshots, which doubled its bytes. Volumes without snapshots were [measured only in the store](store-snapshots.md#cost).

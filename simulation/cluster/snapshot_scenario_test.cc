@@ -155,20 +155,29 @@ TEST_P(SnapshotScenarioTest, DeletionOfTheLastSnapshotFreesItsVersions) {
   EXPECT_TRUE(cluster->run_until([&] { return store.get_usage().retained_bytes == 0; }, 30s));
 }
 
+// The first volume's owner coordinates the group, so its own cut precedes the other by the stall.
 TEST_P(SnapshotScenarioTest, GroupIsOfOneInstantOnASlowNetwork) {
   ASSERT_NO_FATAL_FAILURE(start_cluster(5, [](Parameters& parameters) {
     remove_random_delays(parameters);
-    parameters.volume_count = 3;
+    parameters.volume_count = 2;
     parameters.disk_bytes = 1024 * parameters.store.segment_bytes;
-    parameters.network.latency = {
-        .min = 10us, .max = 50us, .outlier_probability = 0.05, .max_outlier = 8ms};
     parameters.workload.max_sector_count = kSectorsPerBlock;
-    parameters.workload.max_queue_depth = 1;
+    parameters.workload.unaligned_probability = 0;
   }));
-  for (int round = 0; round < 60; ++round) {
-    for (int burst = 0; burst < 60; ++burst) cluster->schedule_bursts(40ms);
-    get_client().create_snapshots(cluster->monitor.list_live_volumes());
-    ASSERT_TRUE(wait_for_client());
+  const std::vector<MonitoredVolume*> volumes = cluster->monitor.list_live_volumes();
+  const std::string other_host = list_hosts(proto::ROLE_SPARE).at(0)->get_name();
+  simulation->get_operator().send_command(Command::kMigrate, *volumes.at(1), other_host);
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_EQ(volumes.at(1)->record.attachment().host(), other_host);
+  cluster->parameters.workload.mean_burst_interval = 1ms;
+  ASSERT_TRUE(simulation->run_for(300ms));
+  for (int round = 0; round < 10; ++round) {
+    get_client().create_snapshots(volumes);
+    while (get_client().get_pending_count() > 0) {
+      get_fabric().stall_streams(get_owner().get_name(), other_host, 8ms);
+      ASSERT_TRUE(simulation->run_for(8ms + 10us));
+    }
+    ASSERT_EQ(get_client().get_last_status(), absl::OkStatus());
   }
 }
 
