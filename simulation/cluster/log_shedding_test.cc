@@ -123,11 +123,25 @@ TEST_P(LogSheddingTest, SurvivesTheLossOfBothFarCopiesAndAPowerLoss) {
   check_recovery();
 }
 
-TEST_P(LogSheddingTest, SourceCatchesUpIfTheCopyDoesNotEnd) {
+// With two complete copies, the destination's paused fill becomes a repair too. If it ends first,
+// one of the four members is removed.
+TEST_P(LogSheddingTest, ThreeCopiesAreCompleteAfterTheMaxDuration) {
   ASSERT_NO_FATAL_FAILURE(shed_source());
-  ASSERT_TRUE(simulation->run_for(LogShedder::get_max_duration(volume->record.size_bytes())));
+  const Duration max_duration = LogShedder::get_max_duration(volume->record.size_bytes());
+  ASSERT_TRUE(simulation->run_for(max_duration - 5s));
+  ASSERT_EQ(get_role(*destination), proto::ROLE_INCOMING);
+  ASSERT_FALSE(receives_writes(*source));
+  ASSERT_TRUE(simulation->run_for(4s));
   ASSERT_NO_FATAL_FAILURE(run_congested_writes(1s));
-  EXPECT_TRUE(receives_writes(*source));
+  ASSERT_NO_FATAL_FAILURE(run_writes(5s));
+  std::vector<Host*> full_hosts = list_hosts(proto::ROLE_FULL);
+  if (get_role(*destination) == proto::ROLE_FULL) full_hosts.push_back(destination);
+  ASSERT_EQ(full_hosts.size(), kCopyCount);
+  const Sequence commit_point = get_replica(*destination).get_commit_point();
+  for (Host* host : full_hosts) {
+    EXPECT_TRUE(receives_writes(*host));
+    EXPECT_GE(get_replica(*host).get_coverage().get_complete_through(), commit_point);
+  }
   check_recovery();
 }
 
