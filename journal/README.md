@@ -14,6 +14,8 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [fill-at-scale](fill-at-scale.md): A fill whose cost does not grow with the volume.
 - [copy-rate](copy-rate.md): Feedback control of the copy rate, and fair shares of a store.
 - [copy-control](copy-control.md): Controlling copies in windows of 5 ms.
+- [copy-cost](copy-cost.md): The CPU time and device reads of a copy, catch-up, and the working set.
+- [log-shedding](log-shedding.md): Three logs instead of four on a congested link.
 - [local-reads](local-reads.md): Keeping reads local beside a long tail.
 - [clones](clones.md): A parent reference and one cache per host.
 - [snapshot-protocol](snapshot-protocol.md): Taking a snapshot of one instant.

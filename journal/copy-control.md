@@ -1,11 +1,11 @@
 # Control copies in windows of 5 ms, and by the network's delay
 
-**Unless stated, every figure here is from a queueing model. The design has not been measured on the rig.**
+The figures before [On the rig](#on-the-rig) are from queueing models, unless stated.
 
 ## Problem
 
 The [first controller](copy-rate.md) acted every 25 ms, kept repairs at `copy_rate_min` on an overloaded device (P10), and saw no link
-that only other hosts' guests use. On the rig it copied 104 MiB/s. That is still not profiled. Reading the code gave three candidates:
+that only other hosts' guests use. On the rig it copied 104 MiB/s. Reading the code gave three candidates:
 it took the minimum of two noisy factors in each window; it tolerated 0.3 ms for reads, less than a flash program takes; and the
 background queue admitted one slice at a time.
 
@@ -51,8 +51,26 @@ Cells are the utilization of a modelled link of 3,000 MiB/s, and the p99 of its 
 So robustness costs a millisecond of queue, on links whose guests neither end sees. The kernel's RTT estimate would exclude the threads' waits.
 It was not built: it also includes delayed acknowledgements, and only the sender has it.
 
-## CPU per GiB
+The guaranteed rates are the only ones that add up: 16 MiB/s for each repair, so 21 Gbit/s for 40 hosts that receive four each, against 86 before.
 
-Before these changes, real daemons copied an aged 512 MiB on tmpfs at 867 to 1,550 MiB/s, for 3.3 to 4.0 CPU seconds per GiB (three runs, 16 shared
-cores). The sources' store threads took 0.8 to 1.0 s, their bulk and TLS threads 0.9 to 1.5, the target's store thread 0.5 to 0.7, and its bulk thread
-0.5 to 0.6. Context switches and memory copies led the profile, ahead of AES.
+## On the rig
+
+Full-size `bench.real` on an idle 32-core VM, at the commit "journal: measure log shedding on a loaded link". Single runs; times in ms.
+
+| Row | Copy rate | MiB/s | Write p99 before; across the drain; after | p50 across it |
+|---|---|---|---|---|
+| `real` | Controller | 82 | 2.2; 3.0; 1.8 | 0.54 |
+| `real` | Fixed | 99 | 2.2; 2.7; 3.0 | 0.51 |
+| `real` | Fixed | 384 | 1.8; 2.9; 1.9 | 0.57 |
+| `none` | Controller | 74 | 0.74; 2.1; 1.2 | 0.47 |
+| `dense+cold` | Controller | 70 | 1.3; 2.2; 1.2 | 0.50 |
+
+I had assumed that the copies cause the rise across the drain. **They do not: it is the same at 82 and at 384 MiB/s.** A separate trace showed that the slow writes wait for
+the volume's thread, which also sends the fourth log and the remote reads. So the controller gave up four fifths of the rate for nothing, and was slower than the first one in `none`.
+
+A log of its signals showed why. Without copies, a store's append p99 was 0.17 to 0.38 ms, and the commit p99 0.4 to 0.67. The append signal held most stores at 64 to 90 MiB/s,
+since a quarter of its reference is less than one slice takes. The next step is to let a store's requests always take 0.2 ms more, while commits keep the factor of 1.25.
+Local runs of that variant were too noisy to judge, so it is not applied. A higher `copy_rate_min` has a similar effect. The target of 1 GiB/s is missed. A slice of aged data is 32 device
+reads on the thread that also serves appends, so that rate needs either a thread for copies' reads or defragmented data.
+
+A device that guests load to 80% has only the model's figures above.
