@@ -57,6 +57,7 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [placement-control-loop](placement-control-loop.md): One planner for locality, repair and drains.
 - [zones](zones.md): Letting all copies follow a VM that moves far away.
 - [maintenance-and-balance](maintenance-and-balance.md): Maintenance grants, patch plans, admission and balance.
+- [domain-groups](domain-groups.md): Patching several racks together.
 - [step-pacing](step-pacing.md): The latency of commands during many drains.
 - [space-allowance](space-allowance.md): A limit on overcommit, and who waits in a full store.
 - [overfull-cluster](overfull-cluster.md): A cluster that is fuller than the sizing rule allows.

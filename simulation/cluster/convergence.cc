@@ -77,7 +77,7 @@ std::string describe_member_divergence(Cluster& cluster, const MonitoredVolume& 
   if (is_draining(cluster, member.host()) && member.host() != volume.record.attachment().host()) {
     return "member is on a draining host";
   }
-  const std::string divergence = describe_replica_divergence(cluster, volume, member);
+  std::string divergence = describe_replica_divergence(cluster, volume, member);
   if (!divergence.empty() || !volume.has_guest() || member.role() != proto::ROLE_FULL)
     return divergence;
   // An owner learns late of its own resize if etcd's reply is lost.
