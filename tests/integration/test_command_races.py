@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
@@ -12,6 +13,8 @@ from tests.support.waiting import wait_until
 
 # Within the second for which a command waits for a silent destination.
 COMMAND_OFFSET_S = 0.4
+# By then, a destination's probe of the members has ended.
+PROBE_TIMEOUT_S = 2
 
 
 def test_only_one_of_two_hypervisors_fences_a_stopped_owner(cluster):
@@ -56,10 +59,15 @@ def test_failed_direct_migration_names_both_possible_owners(cluster, firewall):
     volume.wait_until_converged()
     destination = volume.get_hosts_without_copy()[0]
     members = sorted(set(cluster.get_host_names()) - {"host0", destination})
-    with (firewall.separate_processes(["host0", destination], ["etcd"]),
-          firewall.separate_processes([destination], members)):
+    with ExitStack() as stack, ThreadPoolExecutor() as executor:
+        stack.enter_context(firewall.separate_processes(["host0", destination], ["etcd"]))
+        # The destination probes the members, and loses them before its request reaches the source.
+        with firewall.block_links([(destination, "host0")]):
+            command = executor.submit(volume.migrate, destination)
+            time.sleep(PROBE_TIMEOUT_S)
+            stack.enter_context(firewall.separate_processes([destination], members))
         with pytest.raises(CommandError, match=f"may be on host 'host0' or '{destination}'"):
-            volume.migrate(destination)
+            command.result()
         status = volume.get_status()
         assert (status["owner"], status["migration_destination"]) == ("host0", destination)
     volume.wait_for_status(lambda status: status["migration_destination"] is None, "one owner")
