@@ -35,9 +35,11 @@ class Case:
         create_network()
         for host in HOSTS:
             get_device_directory(host).mkdir(parents=True)
-        self.cluster = RigCluster(self.cli_path, divide_cores(sorted(os.sched_getaffinity(0)), 0),
-                                  dict.fromkeys(HOSTS, GIB),
+        layout = divide_cores(sorted(os.sched_getaffinity(0)), 0)
+        self.cluster = RigCluster(self.cli_path, layout, dict.fromkeys(HOSTS, GIB),
                                   get_up_arguments(run.options, run.build), is_privileged=True)
+        # The generators must not wait behind the daemons' real-time threads.
+        os.sched_setaffinity(0, layout.generator + layout.devices)
 
     def attach_guest(self, name: str) -> Guest:
         self.cluster.run_cli(f"volume create {name} --size {VOLUME_BYTES} --host {OWNER}")
