@@ -110,10 +110,20 @@ bool Simulation::check_progress() {
       std::erase(hosts, host);
       environment_.fabric.block_link(owner, host);
     }
+    const proto::VolumeRecord record = volume->record;
+    // A removal may have been under way, or a store may fail only at this write.
+    const auto is_lost = [&](const proto::Member& member) {
+      const proto::Member* current =
+          metadata::find_member(volume->record, ReplicaId(member.replica_id()));
+      const Host& host = cluster_.get_host(member.host());
+      return std::ranges::count(hosts, member.host()) != 0 &&
+             (current == nullptr || (current->is_excluded() && host.is_storage_damaged()));
+    };
     const uint64_t& write_count = environment_.counters["guest: write"];
     guest->schedule_request(RequestKind::kWrite, {0, kSectorsPerBlock});
     if (!cluster_.run_until([&, count = write_count] { return write_count > count; },
-                            kProgressTimeout)) {
+                            kProgressTimeout) &&
+        std::ranges::none_of(record.members(), is_lost)) {
       environment_.report_violation("no progress with three usable members: volume={}",
                                     volume->record.name());
     }

@@ -57,6 +57,14 @@ bool WaitResolver::lacks_witnesses(const proto::VolumeRecord& record) const {
          }) < record.witness_quorum();
 }
 
+// A recovery cannot prove the record while lost stores make a quorum of its possible witnesses.
+bool WaitResolver::lacks_proof(const proto::VolumeRecord& record) const {
+  return record.has_missing_proof() && count_hosts(record, [&](const proto::Member& member) {
+                                         return is_possible_witness(record, member) &&
+                                                is_store_lost(member);
+                                       }) >= record.witness_quorum();
+}
+
 void WaitResolver::resolve_waits(bool may_remove_host) {
   if (removed_host_ != nullptr) return continue_removal();
   const Duration now = cluster_.environment.scheduler.get_time();
@@ -66,8 +74,10 @@ void WaitResolver::resolve_waits(bool may_remove_host) {
     start_time = now;
     if (is_waiting) resolve_wait(record, may_remove_host);
   };
-  for (const MonitoredVolume* volume : cluster_.monitor.list_live_volumes())
-    observe_volume(volume->record, lacks_seal(volume->record) || lacks_witnesses(volume->record));
+  for (const MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    observe_volume(volume->record, lacks_seal(volume->record) || lacks_witnesses(volume->record) ||
+                                       lacks_proof(volume->record));
+  }
   // The forced deletion of a volume that a recovery has revived needs a takeover too.
   for (const MonitoredVolume* volume : cluster_.monitor.list_revived_volumes()) {
     const proto::VolumeRecord record = cluster_.monitor.read_record(*volume);
@@ -83,7 +93,8 @@ void WaitResolver::resolve_wait(const proto::VolumeRecord& record, bool may_remo
   for (const proto::Member& member : record.members()) {
     if (!is_host_lost(member)) continue;
     Host& host = cluster_.get_host(member.host());
-    if (!is_draining(cluster_, member.host()) && cluster_.environment.get_random().draw_boolean())
+    if (may_remove_host && !is_draining(cluster_, member.host()) &&
+        cluster_.environment.get_random().draw_boolean())
       return remove_host(host);
     ++cluster_.environment.counters["host: replaced to end a wait"];
     return host.replace_host();

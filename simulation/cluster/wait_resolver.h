@@ -24,6 +24,7 @@ class WaitResolver {
   bool is_store_lost(const proto::Member& member) const;
   bool lacks_seal(const proto::VolumeRecord& record) const;
   bool lacks_witnesses(const proto::VolumeRecord& record) const;
+  bool lacks_proof(const proto::VolumeRecord& record) const;
   void resolve_wait(const proto::VolumeRecord& record, bool may_remove_host);
   // Runs `host remove` while `host` is down, and later adds it again.
   void remove_host(Host& host);
