@@ -18,6 +18,9 @@ The one loss came from none of the four. A seed reproduces only on its commit, s
 | 44011, 11339 | No convergence | The operator undrained a host that it was removing, or stopped one that a recovery needed. | Operator |
 | 28005 | No recovery | Two of three stores and etcd were lost, and the remaining record named a fenced attachment. The operator refuses to accept that, so the seed now ends early and is counted. | Operator |
 
+A third run of 57,000 seeds had four failures and no loss. In two, a member was removed or failed during the progress check. In one, the operator did not replace a lost host that a
+recovery awaited. The fourth is open: abandoned verifications keep running, and delay a new one beyond its timeout.
+
 ## Wrong guesses
 
 - For 25023, I first made the operator withdraw its acceptance after a further loss. Two more seeds showed acceptances that were current.
