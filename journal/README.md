@@ -55,6 +55,10 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 
 - [placement-per-volume](placement-per-volume.md): Placing whole volumes in distinct domains.
 - [placement-control-loop](placement-control-loop.md): One planner for locality, repair and drains.
+- [fleet-control-plane](fleet-control-plane.md): One leader for 1,800 hosts and 250,000 volumes.
+- [fleet-connections](fleet-connections.md): A host's sockets and watches in a large fleet.
+- [repair-targets](repair-targets.md): Spreading a device's repair over many hosts.
+- [domain-groups](domain-groups.md): Patching several racks together, and the chance of loss.
 - [zones](zones.md): Letting all copies follow a VM that moves far away.
 - [maintenance-and-balance](maintenance-and-balance.md): Maintenance grants, patch plans, admission and balance.
 - [domain-groups](domain-groups.md): Patching several racks together.
