@@ -95,6 +95,7 @@ def site(frontend, error_policy):
     xml = make_domain_xml(frontend, DEVICES, error_policy)
     with create_deployment() as deployment:
         deployment.host_user = "nobody"
+        deployment.host_options = "--capacity 1GiB --thin"  # Storage migrations double the volumes.
         start_cluster(deployment)
         with (run_libvirt_host(deployment, "host0") as source,
               run_libvirt_host(deployment, "host1") as destination):
