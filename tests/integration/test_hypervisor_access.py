@@ -77,7 +77,8 @@ def test_host_imports_and_restores_without_an_administrator(deployment, tmp_path
     image.write_bytes(os.urandom(MIB))
     assert_refused(host, "own host", f"import db {image} --host host1 --format raw",
                    "create db --size 1MiB --host host0")
-    (tmp_path / "qemu-img").write_text('#!/bin/sh\n[ $1 = info ] && exec /usr/bin/qemu-img "$@"\n')
+    (tmp_path / "qemu-img").write_text(
+        '#!/bin/sh\n[ $1 != convert ] && exec /usr/bin/qemu-img "$@"\n')
     (tmp_path / "qemu-img").chmod(0o755)
     with monkeypatch.context() as patch, pytest.raises(CommandError):
         patch.setenv("PATH", str(tmp_path))
