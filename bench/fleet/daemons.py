@@ -105,7 +105,9 @@ def join_control(machine: Machine, options: argparse.Namespace) -> None:
     shutil.copytree(options.authority, machine.administrator_directory)
     config = tomllib.loads((options.authority / "cluster.toml").read_text())
     for kind, suffix in [("etcd", ["--data-directory", options.data_directory / "etcd"]),
-                         ("placement", ["--http-address", f"{options.ip}:{PLACEMENT_HTTP_PORT}"])]:
+                         ("placement", ["--http-address", f"{options.ip}:{PLACEMENT_HTTP_PORT}",
+                                        # Volumes have real sizes, but little data.
+                                        "--max-overcommit", "1000000"])]:
         for endpoint in config[f"{kind}_endpoints"]:
             if endpoint.startswith(f"{options.ip}:"):
                 join_daemon(machine, kind, f"--address {endpoint}", *suffix)
