@@ -318,9 +318,14 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   const CoreSet initial_cores = get_thread_cores();
   REMORA_RETURN_IF_ERROR(check_reservable_cores(config.reserved_cores));
   REMORA_RETURN_IF_ERROR(exclude_thread_cores(config.reserved_cores));
-  REMORA_RETURN_IF_ERROR(start_address_space_holder().status());
+  // A reload at the limit of processes must not end the guests' connections.
+  const absl::Status holder_status = start_address_space_holder().status();
   REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(config.node.host_name, config.daemon,
                                                             "control", /*is_host=*/true));
+  if (!holder_status.ok()) {
+    spdlog::warn("{}; guests will wait longer after a crash or restart of this daemon",
+                 std::string(holder_status.message()));
+  }
   Reactor& reactor = daemon->get_reactor();
   std::filesystem::create_directories(config.socket_directory);
   REMORA_ASSIGN_OR_RETURN(
