@@ -113,7 +113,7 @@ def run_cloud(directory: Path, log_directory: Path, frontend: str) -> Iterator[C
     with ExitStack() as stack:
         stack.callback(lambda: [shutil.copy(path, log_directory / f"remora-{path.name}")
                                 for path in deployment.directory.glob("*.log")])
-        start_cluster(deployment, host_count=HOST_COUNT)
+        start_cluster(deployment, host_count=HOST_COUNT, placement_options="--max-overcommit 100")
         log = stack.enter_context(open(log_directory / "libvirt.log", "a"))
         hosts = {
             name: stack.enter_context(run_libvirt_host(deployment, name, EMULATOR, DRIVERS, log))

@@ -68,7 +68,7 @@ def measure_guest_calls(store: VolumeStore, hosts: list[LibvirtHost], log_path: 
 def measure_calls() -> None:
     with create_deployment() as deployment:
         deployment.host_options = "--capacity 8GiB --thin"
-        start_cluster(deployment, host_count=5)
+        start_cluster(deployment, host_count=5, placement_options="--max-overcommit 100")
         cli = Cli(str(deployment.issue("client cinder --role volume-manager")),
                   str(BUILD_DIRECTORY / "remora"))
         store = VolumeStore(cli, "host0", lambda name: False, nullcontext)

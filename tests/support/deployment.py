@@ -192,7 +192,7 @@ def create_deployment() -> Iterator[Deployment]:
 
 
 def start_cluster(deployment: Deployment, etcd_count: int = 1, placement_count: int = 1,
-                  host_count: int = 3) -> None:
+                  host_count: int = 3, placement_options: str = "") -> None:
     """Starts etcdN, placementN and hostN."""
     etcd_addresses = [deployment.reserve_address() for _ in range(etcd_count)]
     placement_addresses = [deployment.reserve_address() for _ in range(placement_count)]
@@ -201,6 +201,6 @@ def start_cluster(deployment: Deployment, etcd_count: int = 1, placement_count: 
     for index, address in enumerate(etcd_addresses):
         deployment.add_etcd_member(f"etcd{index}", address)
     for index, address in enumerate(placement_addresses):
-        deployment.add_placement(f"placement{index}", address)
+        deployment.add_placement(f"placement{index}", address, placement_options)
     for index in range(host_count):
         deployment.add_host(f"host{index}")
