@@ -73,8 +73,8 @@ The first version of this row reported the maximum of 3 s, which measured only t
 The drain rows gave no usable ratio. Other load put the p99 *before* the drain between 2 and 390 ms, in both variants. The copy took about
 twice as long with 32 snapshots, which doubled its bytes. Volumes without snapshots were [measured only in the store](store-snapshots.md#cost).
 
-## Unfinished
+## Abandoned verifications
 
-`volume verify` makes one pass of up to 256 ranges for each snapshot, and nothing cancels a verification whose caller has gone. In one of 57,000 seeds,
-34 abandoned ones of a volume with five snapshots were followed by timeouts of every later one for 190 s. Cancelling them, and coarser ranges for
-snapshots, are untried.
+`volume verify` makes one pass of up to 256 ranges for each snapshot, and nothing cancelled a verification whose caller had gone. In one of 57,000 seeds,
+34 abandoned ones of a volume with five snapshots were followed by timeouts of every later one for 190 s. A new verification now cancels the earlier one
+of its volume. Coarser ranges for snapshots are untried.

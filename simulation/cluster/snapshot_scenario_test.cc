@@ -181,6 +181,16 @@ TEST_P(SnapshotScenarioTest, GroupIsOfOneInstantOnASlowNetwork) {
   }
 }
 
+TEST_P(SnapshotScenarioTest, VerificationCancelsTheEarlierOnesOfItsVolume) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(create_snapshot());
+  Operator& client = simulation->get_operator();
+  for (int count = 0; count < 30; ++count) client.send_command(Command::kVerify, *volume, "");
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 30s));
+  EXPECT_GE(cluster->environment.counters["command: volume verify"], 1);
+  EXPECT_GE(cluster->environment.counters["command: volume verify failed"], 15);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotScenarioTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace

@@ -330,8 +330,8 @@ void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
                                    ResultCallback<proto::VerifyVolumeResponse> done) {
   read_current_volume(context_, request.name(),
                       on_success(std::move(done), [this](VersionedVolume volume, auto done) {
-                        verify_copies(context_, verification_limiter_, std::move(volume.record),
-                                      std::move(done));
+                        verify_copies(context_, verification_limiter_, verifications_,
+                                      std::move(volume.record), std::move(done));
                       }));
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "placement/commands/command_limits.h"
-#include "placement/commands/read_limiter.h"
+#include "placement/commands/volume_verification.h"
 #include "placement/control/context.h"
 #include "placement/control/reconciler.h"
 #include "placement/planning/planner.h"
@@ -79,6 +79,7 @@ class VolumeCommands {
 
   Context context_;
   ReadLimiter verification_limiter_{context_.loop};
+  RunningVerifications verifications_;
   Reconciler& reconciler_;
   Revision last_deletion_revision_ = 0;   // May be outdated; a creation then learns it and retries.
   std::map<VolumeId, Salvage> salvages_;  // The last one of each volume.

@@ -36,6 +36,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
     }
   }
 
+  std::weak_ptr<bool> get_cancellation_flag() const { return is_cancelled_; }
+
   void start() {
     run_in_parallel(
         cursors_, [this](Cursor& cursor, const auto& finish) { advance_cursor(cursor, finish); },
@@ -70,6 +72,11 @@ class Verification : public std::enable_shared_from_this<Verification> {
   }
 
   void compare_next_slices(Cursor& cursor, Callback<void()> release_slot, Callback<void()> done) {
+    if (*is_cancelled_) {
+      is_incomplete_ = true;
+      release_slot();
+      return done();
+    }
     run_in_parallel(
         members_,
         [&](const proto::Member* member, const auto& finish) {
@@ -179,6 +186,10 @@ class Verification : public std::enable_shared_from_this<Verification> {
   }
 
   void finish() {
+    if (is_incomplete_) {
+      return done_(absl::AbortedError(fmt::format(
+          "a later verification of volume '{}' has replaced this one", record_.name())));
+    }
     context_.catalog.read_volume(VolumeId(record_.id()), [self = shared_from_this()](auto volume) {
       if (!volume.ok()) return self->done_(volume.status());
       for (const proto::Member* member : self->members_) {
@@ -201,6 +212,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
   std::vector<const proto::Member*> members_;
   std::vector<View> views_{View()};
   size_t view_index_ = 0;
+  const std::shared_ptr<bool> is_cancelled_ = std::make_shared<bool>(false);
+  bool is_incomplete_ = false;
   std::array<Cursor, kParallelRangeCount> cursors_;
   ChunkIndex next_chunk_;                    // The first one that no cursor has claimed.
   std::map<ReplicaId, std::string> errors_;  // The first of each member, which is not read again.
@@ -209,9 +222,15 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
 }  // namespace
 
-void verify_copies(Context context, ReadLimiter& limiter, proto::VolumeRecord record,
-                   ResultCallback<proto::VerifyVolumeResponse> done) {
-  std::make_shared<Verification>(context, limiter, std::move(record), std::move(done))->start();
+void verify_copies(Context context, ReadLimiter& limiter, RunningVerifications& running,
+                   proto::VolumeRecord record, ResultCallback<proto::VerifyVolumeResponse> done) {
+  std::erase_if(running, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<bool>& flag = running[VolumeId(record.id())];
+  if (const auto is_cancelled = flag.lock()) *is_cancelled = true;
+  const auto verification =
+      std::make_shared<Verification>(context, limiter, std::move(record), std::move(done));
+  flag = verification->get_cancellation_flag();
+  verification->start();
 }
 
 }  // namespace remora::placement
