@@ -9,7 +9,8 @@ using ConcurrentVerificationTest = ServiceFixture;
 // P6. Reads of hosts that answer nothing all stay in flight.
 TEST_F(ConcurrentVerificationTest, ReadsInFlightAreBoundedAndAHungReadFreesItsSlot) {
   add_hosts(3);
-  add_guest("db", "host0");
+  constexpr int kVolumeCount = 30;
+  for (int index = 0; index < kVolumeCount; ++index) add_guest(fmt::format("db{}", index), "host0");
   std::vector<rpc::Responder> pending_reads;
   rpc::Server server;
   server.add_handler(rpc::kFill, [&](const auto&, rpc::Responder responder) {
@@ -27,9 +28,10 @@ TEST_F(ConcurrentVerificationTest, ReadsInFlightAreBoundedAndAHungReadFreesItsSl
   rpc::Channel channel(client.process, "placement",
                        [this] { return client.network.connect("placement0:1", "placement"); });
   proto::NamedVolumeRequest request;
-  request.set_name("db");
-  for (int count = 0; count < 30; ++count)
+  for (int index = 0; index < kVolumeCount; ++index) {
+    request.set_name(fmt::format("db{}", index));
     channel.call(rpc::kVerifyVolume, request, 50s, [](const auto&) {});
+  }
   scheduler.run_for(200ms);
   const size_t read_count = pending_reads.size();
   EXPECT_LT(read_count, 100);
