@@ -61,3 +61,6 @@ commit: the 30 ms of a creation.
 
 The attach misses the target. It has two commands in Cinder, and `add-volume` with two runs of `virsh`; the split of `add-volume` was not
 measured. OpenStack's own attach took 1.5 to 3 s on that machine, and its live migration 24 s.
+
+A later run, on cores shared with other tests, gave medians of 37, 77, 215, 337 and 247 ms. No idle machine was measured: the attempt
+failed, because the demo imported packages that its script did not install, and the new limit on overcommit refused the thin volumes. Both are fixed.
