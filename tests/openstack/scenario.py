@@ -112,7 +112,8 @@ def cancel_migration(cloud: Cloud, server: Server) -> None:
                description="the memory copy")
     assert get_volume_status(cloud, server.volume_ids[0])["migration_destination"]
     cloud.api.call("DELETE", f"compute/servers/{server.id}/migrations/{migration['id']}")
-    wait_for_migration(cloud, server, "cancelled")
+    # Nova reports a failure if libvirt's job has ended before its next poll.
+    wait_for_migration(cloud, server, "cancelled", "failed")
     source.run_virsh("migrate-setspeed", server.id, str(2**20))
     assert assert_volumes_follow(cloud, server).host is source
 
