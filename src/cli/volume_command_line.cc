@@ -142,6 +142,53 @@ void add_salvage_command(CLI::App& group, CommonArguments& common, SalvageArgume
   snapshot->excludes(lost_writes);
 }
 
+// Adds the subcommands whose arguments are VolumeArguments.
+struct VolumeCommandGroup {
+  CLI::App& add_volume_command(const char* name, auto run, const char* description) const {
+    CLI::App& command =
+        add_command(group, common, name, description, [&common = common, &volume = volume, run] {
+          return run_client_command(run, common, volume);
+        });
+    add_parsed_option(command, "NAME", "", volume.name, parse_volume_name, "The volume")
+        ->required();
+    return command;
+  }
+  CLI::Option* add_host_option(CLI::App& command, const char* name, const char* description) const {
+    return add_parsed_option(command, name, "HOST", volume.host, parse_host_name, description);
+  }
+
+  CLI::App& group;
+  CommonArguments& common;
+  VolumeArguments& volume;
+};
+
+void add_attachment_commands(const VolumeCommandGroup& commands) {
+  VolumeArguments& volume = commands.volume;
+  auto& attach = commands.add_volume_command("attach", attach_volume,
+                                             "Make a host the owner, and print the NBD URI");
+  commands.add_host_option(attach, "--host", "The new owner")->required();
+  attach.add_flag("--force", volume.is_forced, "Fence the owner if it is another host");
+
+  auto& detach = commands.add_volume_command("detach", detach_volume, "End the attachment");
+  commands.add_host_option(detach, "--host", "Leave the attachment of any other host alone");
+  detach.add_flag("--force", volume.is_forced,
+                  "Fence an owner that does not answer, or a running libvirt domain");
+
+  auto& prepare = commands.add_volume_command(
+      "prepare-migration", prepare_migration,
+      "Start copying to a host; the first write on its NBD URI completes the switchover");
+  commands.add_host_option(prepare, "--to", "The destination")->required();
+
+  auto& migrate = commands.add_volume_command(
+      "migrate", migrate_volume, "Complete the switchover, with or without preparation");
+  commands.add_host_option(migrate, "--to", "The destination")->required();
+  migrate.add_flag("--force", volume.is_forced, "Take the volume from a running libvirt domain");
+
+  commands.add_volume_command(
+      "abort-migration", abort_migration,
+      "Return the volume to the source, unless the destination has written");
+}
+
 }  // namespace
 
 void add_listing_options(CLI::App& command, std::vector<std::string>& label_selectors,
@@ -156,20 +203,10 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
                          VolumeCommandArguments& arguments) {
   CLI::App& group = *app.add_subcommand("volume", "Create, attach, migrate and inspect volumes");
   VolumeArguments& volume = arguments.volume;
-  const auto add_volume_command = [&](const char* name, auto run,
-                                      const char* description) -> auto& {
-    CLI::App& command = add_command(group, common, name, description,
-                                    [&, run] { return run_client_command(run, common, volume); });
-    add_parsed_option(command, "NAME", "", volume.name, parse_volume_name, "The volume")
-        ->required();
-    return command;
-  };
-  const auto add_host_option = [&](CLI::App& command, const char* name, const char* description) {
-    return add_parsed_option(command, name, "HOST", volume.host, parse_host_name, description);
-  };
+  const VolumeCommandGroup commands{group, common, volume};
 
-  auto& create =
-      add_volume_command("create", create_volume, "Create a thin volume that reads as zeros");
+  auto& create = commands.add_volume_command("create", create_volume,
+                                             "Create a thin volume that reads as zeros");
   add_parsed_option(create, "--size", "SIZE", volume.size_bytes, parse_size,
                     "Such as 512MiB, 2G or plain bytes")
       ->required();
@@ -185,25 +222,27 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
   add_parsed_option(clone, "--size", "SIZE", volume.size_bytes, parse_size,
                     "At least the snapshot's size, which is the default");
   for (CLI::App* command : {&create, &clone}) {
-    add_host_option(*command, "--host", "Place one copy on this host");
+    commands.add_host_option(*command, "--host", "Place one copy on this host");
     add_label_option(*command, "--label", "KEY=VALUE", volume.labels, metadata::validate_label,
                      "Set this label. Repeatable");
     add_limit_options(*command, volume);
     add_zones_option(*command, volume);
   }
-  add_volume_command("flatten", flatten_volume,
-                     "Copy the parent's blocks into a clone, also while in use");
+  commands.add_volume_command("flatten", flatten_volume,
+                              "Copy the parent's blocks into a clone, also while in use");
   add_list_command(group, common, arguments.filter);
 
-  auto& resize = add_volume_command("resize", resize_volume, "Grow a volume, also while in use");
+  auto& resize =
+      commands.add_volume_command("resize", resize_volume, "Grow a volume, also while in use");
   add_parsed_option(resize, "--size", "SIZE", volume.size_bytes, parse_size, "The new size")
       ->required();
-  add_limit_options(add_volume_command("limit", limit_volume, "Change the IOPS or bandwidth limit"),
-                    volume);
-  add_zones_option(add_volume_command("place", place_volume, "Choose the zones of the copies"),
-                   volume)
+  add_limit_options(
+      commands.add_volume_command("limit", limit_volume, "Change the IOPS or bandwidth limit"),
+      volume);
+  add_zones_option(
+      commands.add_volume_command("place", place_volume, "Choose the zones of the copies"), volume)
       ->required();
-  auto& label = add_volume_command("label", label_volume, "Set or remove labels");
+  auto& label = commands.add_volume_command("label", label_volume, "Set or remove labels");
   add_label_option(label, "LABEL", "KEY=VALUE", volume.labels, metadata::validate_label,
                    "The labels to set");
   add_label_option(label, "--remove", "KEY", volume.removed_label_keys,
@@ -217,33 +256,13 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
       ->required();
   add_salvage_command(group, common, arguments.salvage);
 
-  auto& attach =
-      add_volume_command("attach", attach_volume, "Make a host the owner, and print the NBD URI");
-  add_host_option(attach, "--host", "The new owner")->required();
-  attach.add_flag("--force", volume.is_forced, "Fence the owner if it is another host");
-
-  auto& detach = add_volume_command("detach", detach_volume, "End the attachment");
-  add_host_option(detach, "--host", "Leave the attachment of any other host alone");
-  detach.add_flag("--force", volume.is_forced,
-                  "Fence an owner that does not answer, or a running libvirt domain");
-
-  auto& prepare = add_volume_command(
-      "prepare-migration", prepare_migration,
-      "Start copying to a host; the first write on its NBD URI completes the switchover");
-  add_host_option(prepare, "--to", "The destination")->required();
-
-  auto& migrate = add_volume_command("migrate", migrate_volume,
-                                     "Complete the switchover, with or without preparation");
-  add_host_option(migrate, "--to", "The destination")->required();
-  migrate.add_flag("--force", volume.is_forced, "Take the volume from a running libvirt domain");
-
-  add_volume_command("abort-migration", abort_migration,
-                     "Return the volume to the source, unless the destination has written");
-  add_volume_command("delete", delete_volume, "Delete a detached volume and free its space")
+  add_attachment_commands(commands);
+  commands
+      .add_volume_command("delete", delete_volume, "Delete a detached volume and free its space")
       .add_flag("--force", volume.is_forced, "Also if it is attached, unless an owner serves it");
-  add_volume_command("show", show_volume, "Show the owner, the locality and the copies");
-  add_volume_command("verify", verify_volume,
-                     "Read and compare the stored copies; fail if they differ");
+  commands.add_volume_command("show", show_volume, "Show the owner, the locality and the copies");
+  commands.add_volume_command("verify", verify_volume,
+                              "Read and compare the stored copies; fail if they differ");
 }
 
 }  // namespace remora::cli

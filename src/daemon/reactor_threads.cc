@@ -62,6 +62,7 @@ NodeThreads ReactorThreads::get_node_threads() const {
 
 std::vector<Reactor*> ReactorThreads::get_io_reactors() const {
   std::vector<Reactor*> reactors;
+  reactors.reserve(io_thread_count_);
   for (size_t index = 0; index < io_thread_count_; ++index)
     reactors.push_back(threads_[index].reactor.get());
   return reactors;

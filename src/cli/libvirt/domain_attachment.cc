@@ -100,7 +100,7 @@ absl::StatusOr<proto::VolumeAttachments> read_owned_volume(PlacementClient& clie
                                                            const LibvirtDomain& domain,
                                                            const LibvirtLinks& links,
                                                            const std::string& volume) {
-  REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+  REMORA_ASSIGN_OR_RETURN(auto attachments, list_attachments(client, volume));
   const uint64_t attachment_id = links.get_attachment_id(volume);
   if (attachment_id == 0 || !is_attachment(attachments.owner(), attachment_id)) {
     return absl::FailedPreconditionError(
