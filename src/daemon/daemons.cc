@@ -307,6 +307,27 @@ void store_connections(const SharedDescriptor& connections) {
     spdlog::warn("closing the guests' connections: {}", std::string(status.message()));
 }
 
+absl::StatusOr<std::unique_ptr<Daemon>> create_host_daemon(const NodeConfig& config) {
+  // Every later thread and process inherits this affinity.
+  REMORA_RETURN_IF_ERROR(check_reservable_cores(config.reserved_cores));
+  REMORA_RETURN_IF_ERROR(exclude_thread_cores(config.reserved_cores));
+  // A reload at the limit of processes must not end the guests' connections.
+  const absl::Status holder_status = start_address_space_holder().status();
+  auto daemon = Daemon::create(config.node.host_name, config.daemon, "control", /*is_host=*/true);
+  if (!holder_status.ok()) {
+    spdlog::warn("{}; guests will wait longer after a crash or restart of this daemon",
+                 std::string(holder_status.message()));
+  }
+  return daemon;
+}
+
+std::vector<DataDirectory*> get_directory_pointers(const auto& directories) {
+  std::vector<DataDirectory*> pointers(directories.size());
+  std::ranges::transform(directories, pointers.begin(),
+                         [](const auto& directory) { return directory.get(); });
+  return pointers;
+}
+
 // `connections` holds the guests' connections whenever neither the exporter nor the supervisor
 // does.
 absl::Status serve_host(const std::filesystem::path& config_path, SharedDescriptor& connections) {
@@ -314,18 +335,8 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   REMORA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path));
   // A second daemon would otherwise count a boot, and take the attachments of the first.
   if (!is_planned_restart) REMORA_RETURN_IF_ERROR(check_host_is_stopped(config));
-  // Every later thread and process inherits this affinity.
   const CoreSet initial_cores = get_thread_cores();
-  REMORA_RETURN_IF_ERROR(check_reservable_cores(config.reserved_cores));
-  REMORA_RETURN_IF_ERROR(exclude_thread_cores(config.reserved_cores));
-  // A reload at the limit of processes must not end the guests' connections.
-  const absl::Status holder_status = start_address_space_holder().status();
-  REMORA_ASSIGN_OR_RETURN(const auto daemon, Daemon::create(config.node.host_name, config.daemon,
-                                                            "control", /*is_host=*/true));
-  if (!holder_status.ok()) {
-    spdlog::warn("{}; guests will wait longer after a crash or restart of this daemon",
-                 std::string(holder_status.message()));
-  }
+  REMORA_ASSIGN_OR_RETURN(const auto daemon, create_host_daemon(config));
   Reactor& reactor = daemon->get_reactor();
   std::filesystem::create_directories(config.socket_directory);
   REMORA_ASSIGN_OR_RETURN(
@@ -336,9 +347,7 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   const absl::Cleanup disconnect_etcd = [&] { daemon->disconnect_etcd(); };
   const std::vector<Reactor*> io_reactors = threads->get_io_reactors();
   auto directories = create_data_directories(config, io_reactors);
-  std::vector<DataDirectory*> directory_pointers(directories.size());
-  std::ranges::transform(directories, directory_pointers.begin(),
-                         [](const auto& directory) { return directory.get(); });
+  const auto directory_pointers = get_directory_pointers(directories);
   NodeOptions options = config.node;
   CoreWaitMonitor core_wait_monitor(read_loop_thread_usages, config.reserved_cores,
                                     ElevatedPriority().is_real_time_permitted());

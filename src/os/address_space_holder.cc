@@ -60,7 +60,7 @@ absl::StatusOr<pid_t> start_address_space_holder() {
   launch.holder_id = -1;
   const pid_t launcher_id =
       __clone(launch_holder, launch.launcher_stack + kStackBytes, CLONE_VM | CLONE_VFORK, nullptr);
-  const absl::Status status =
+  absl::Status status =
       launch.holder_id < 0 ? make_errno_status("cannot start remora-unmap") : absl::OkStatus();
   if (launcher_id > 0) waitpid(launcher_id, nullptr, __WALL);
   close(ends[0]);

@@ -19,7 +19,7 @@ namespace {
 [[noreturn]] void run_crashing_process(int descriptor) {
   const pid_t holder_id = start_address_space_holder().value();
   kill(holder_id, SIGSTOP);
-  mmap(nullptr, 4096, PROT_READ, MAP_SHARED, memfd_create("guest-memory", 0), 0);
+  std::ignore = mmap(nullptr, 4096, PROT_READ, MAP_SHARED, memfd_create("guest-memory", 0), 0);
   std::ignore = write(descriptor, &holder_id, sizeof holder_id);
   raise(SIGKILL);
   _exit(1);
