@@ -53,7 +53,10 @@ void HedgePolicy::record_latency(Duration latency) {
 
 void MemberReadState::record_reply(uint64_t size_bytes, bool is_awaited, Instant now) {
   unanswered_bytes_ -= size_bytes;
-  if (is_awaited && loss_score_ > 0 && --loss_score_ == 0) backoff_ = {};
+  if (is_awaited && loss_score_ > 0) {
+    --loss_score_;
+    if (loss_score_ == 0) backoff_ = {};
+  }
   if ((is_awaited || unanswered_bytes_ == 0) && std::exchange(is_late_, false)) {
     avoided_until_ = now + backoff_;
   }
