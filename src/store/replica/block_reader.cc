@@ -145,7 +145,7 @@ void BlockReader::read_entries(ReadIterator read) {
     }
   }
   std::ranges::sort(indexes, {}, [&](uint8_t index) { return entries[index].address; });
-  for (uint8_t begin = 0, end = 1; begin < indexes.size(); ++end) {
+  for (size_t begin = 0, end = 1; begin < indexes.size(); ++end) {
     if (end < indexes.size()) {
       const Address last = entries[indexes[end - 1]].address;
       const Address next = entries[indexes[end]].address;
