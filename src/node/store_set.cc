@@ -93,14 +93,18 @@ void StoreSet::handle_slot_change(const StoreSlot& slot) {
   // known. And an error of configuration leaves it as it is.
   if (on_started_ && has_slot_in_transition()) return;
   if (on_started_ && std::ranges::any_of(slots_, &StoreSlot::is_waiting_for_space)) return;
-  // After a recovery, an absent mount may hold a member's store, whose id only its label has.
+  // After a recovery, an absent mount or an unreadable directory may hold a member's store, whose
+  // id only its label has.
   const bool may_have_members =
       !context_.key_values.get_status().ok() || context_.key_values.get_generation() != 0;
-  const auto is_unidentified = [](const StoreSlot& slot) {
-    return slot.get_state() == kUnmounted && slot.get_label().store_id == StoreId();
+  const auto has_unidentified_slot = [&](DirectoryState state) {
+    return may_have_members && std::ranges::any_of(slots_, [&](const StoreSlot& candidate) {
+             return candidate.get_state() == state && candidate.get_label().store_id == StoreId();
+           });
   };
-  if (on_started_ && may_have_members && std::ranges::any_of(slots_, is_unidentified)) return;
+  if (on_started_ && has_unidentified_slot(kUnmounted)) return;
   if (on_started_ && !check_configuration().ok()) return on_started_(check_configuration());
+  if (on_started_ && has_unidentified_slot(kUnusable)) return;
   if (on_started_) record_unopened_stores();
   publish_stores([this] {
     if (on_started_) std::exchange(on_started_, {})(absl::OkStatus());

@@ -280,6 +280,22 @@ TEST_F(StoreSetTest, FirstWatermarkAfterARecoveryWaitsForAnAbsentMount) {
   EXPECT_FALSE(is_lost(second_id));
 }
 
+TEST_F(StoreSetTest, FirstWatermarkAfterARecoveryWaitsForAnUnreadableDirectory) {
+  uint64_t generation = 0;
+  for (const auto& failure :
+       {absl::PermissionDeniedError("EACCES"), absl::UnavailableError("EIO")}) {
+    recover_metadata_without_host(++generation);
+    second.inspection_status = failure;
+    restart_host({&first, &second});
+    scheduler.run_for(1min);
+    EXPECT_EQ(etcd.read(metadata::get_watermark_key("host")).revision, 0);
+    second.inspection_status = absl::OkStatus();
+    restart_host({&first, &second});
+    EXPECT_THAT(list_defects(), ElementsAre());
+    EXPECT_FALSE(is_lost(second_id));
+  }
+}
+
 // A label of 0.4.0 has no store id, so a watermark would omit the store and declare it lost.
 TEST_F(StoreSetTest, FirstWatermarkWaitsForAnUnidentifiedStoreOnAFullFileSystem) {
   recover_metadata_without_host(1);
