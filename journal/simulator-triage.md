@@ -27,3 +27,17 @@ recovery awaited. The fourth is open: abandoned verifications keep running, and 
   The checker now counts a destroyed member that such a recovery removes, only until the listed members have three copies again.
 - 50892 reported the same violation as those three, and I nearly filed it with them. Its record had `last_end=1` beside an acknowledged sequence 2.
 - The first fix of 50892 waited for every directory that could not be opened yet, including those whose label was readable. A unit test refuted that.
+
+## An independent review
+
+A reviewer who only read the changes found that the fix for seed 50892 covered absent mounts alone. A directory whose label is unreadable
+hid its store's id in the same way. The host now waits for that too, so after a recovery a dead device must be removed from `data_directory`
+before its host starts. The simulator's devices never fail an inspection, so only `node_test` covers it.
+
+These findings are open:
+
+- A seed that ends early, because the operator cannot accept an unproven volume, skips the final checks of all volumes. It should exempt only that one.
+- The progress check excuses a stall after any removal of a selected member, also a wrong one.
+- `ThreeCopiesAreCompleteAfterTheMaxDuration` allows five more seconds than its predecessor.
+- The condition `dense` of `bench.real` counts a recycled byte twice, for its header, so a store that recycles 35% of its bytes passes.
+- `report_history.cc` keeps one entry for each volume. If a host can have two owners of one volume, the serving one could be hidden. That state was not shown to be reachable.
