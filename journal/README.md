@@ -61,7 +61,6 @@ those of its time. The [manual](../README.md#documentation) describes the curren
 - [domain-groups](domain-groups.md): Patching several racks together, and the chance of loss.
 - [zones](zones.md): Letting all copies follow a VM that moves far away.
 - [maintenance-and-balance](maintenance-and-balance.md): Maintenance grants, patch plans, admission and balance.
-- [domain-groups](domain-groups.md): Patching several racks together.
 - [step-pacing](step-pacing.md): The latency of commands during many drains.
 - [space-allowance](space-allowance.md): A limit on overcommit, and who waits in a full store.
 - [overfull-cluster](overfull-cluster.md): A cluster that is fuller than the sizing rule allows.

@@ -17,3 +17,5 @@ daemon's descriptors, and its store then stayed failed.
 `/etc/fstab` counted as empty. Each of these now fails with the code after which the opening is retried every second.
 
 **Tests.** `tests/integration/test_resource_limits.py`, `FileDataDirectoryTest`.
+
+**More tests:** `test_http_clients_occupy_few_descriptors`, `test_store_outlasts_the_descriptor_limit`.

@@ -23,3 +23,8 @@
   detect (`test_revocation_is_incomplete_after_an_overwrite_of_the_crl_without_a_restart`).
 
 A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.
+
+**More tests:** `test_revocation_is_complete_once_etcd_has_the_crl_and_has_restarted`,
+`test_revocation_does_not_take_a_step_of_the_clock_for_a_restart`,
+`test_etcd_with_its_own_certificates_permits_rotation_but_confirms_no_revocation`,
+`test_revocation_is_incomplete_while_a_daemon_has_not_loaded_it`.

@@ -26,3 +26,6 @@ destructor then waited for the device while the guests were suspended. The data 
 has left open, and the stop waits for that (`StopWaitsForTheClosingOfAnOpenStore`, `test_stop_with_hung_device.py`).
 
 **Tests.** `test_reload_is_refused_while_an_idle_device_hangs`, `test_restart_serves_guests_until_a_hung_device_answers`.
+
+**More tests:** `test_reload_serves_guests_if_a_device_hangs_after_the_probe`,
+`test_reload_serves_guests_if_a_store_hangs_while_it_is_out_of_service`, `test_reload_serves_guests_while_the_opening_of_a_store_blocks`.

@@ -16,3 +16,6 @@ them only with `reconnect-delay`, which libvirt 9.0 cannot set.
 **Tests.** Two expected failures in `tests/qemu/test_known_issues.py`.
 
 **Later.** Running vhost-user guests are kept too, and the NBD case is a stated limit: see [the shared connection state](../vhost-user-connection-state.md).
+
+**More tests:** `test_guest_still_reconnects_after_a_crash_while_it_was_paused`,
+`test_domain_that_was_suspended_during_an_outage_can_be_restored`, `test_nbd_domain_pauses_at_a_crash_and_keeps_its_writes`.

@@ -7,3 +7,5 @@
 - **Fix:** Every member is probed. One that accepts the current authority must accept the new one.
 - **Cost:** Every member of an existing etcd must be up for a step.
 - **Test:** `test_rotation_waits_until_etcd_trusts_the_new_authority`.
+
+**More tests:** `test_etcd_with_its_own_certificates_permits_rotation_but_confirms_no_revocation`.

@@ -24,3 +24,5 @@ The newcomer sees the same silence in both cases, so only a new operator's comma
 **In 0.5.0** a daemon with a new address must have one of the host's recorded stores, or the operator's `replaced_address`. The key names the old
 address, so that one left in a configuration permits nothing later. A copy of the host's disks, started while the host is silent, still passes:
 it has every byte that the host would have after a change of address.
+
+**More tests:** `test_duplicate_of_a_running_host_is_refused`.

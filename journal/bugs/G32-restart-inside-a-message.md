@@ -11,3 +11,5 @@
 **Cost.** A partly received NBD write beyond the end of the volume fails with `EINVAL` instead of `ENOSPC`.
 
 **Tests.** `test_nbd_*` in `tests/integration/test_restart_state.py`, and `SocketExporterTest.RestartContinuesAPartialMessage`.
+
+**More tests:** `test_nbd_handshake_continues`, `test_nbd_requests_before_a_disconnect_command_are_answered`.

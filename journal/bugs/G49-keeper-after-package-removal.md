@@ -12,3 +12,5 @@ automatic restart, and is released after a stop.
 **Tests.** `test_removal_kills_the_connection_keeper`, with a mock of `systemctl`, and `test_stop_with_a_running_guest_leaves_no_keeper`.
 
 **Later.** The keeper also holds running guests, and exits with the last one: see [the shared connection state](../vhost-user-connection-state.md).
+
+**More tests:** `test_keeper_exits_with_the_last_guest_of_a_stopped_daemon`.

@@ -32,3 +32,5 @@ QEMU keeps trying to reconnect. A kept guest also waits if the deletion preceded
 **Test.** `test_kept_former_owner.py`.
 
 **Later.** Running guests are kept too, without `ID.kept`: see [the shared connection state](../vhost-user-connection-state.md).
+
+**More tests:** `test_running_guests_requests_fail_after_a_fence_during_the_outage`.

@@ -35,3 +35,8 @@ is disconnected too.
 kill the keeper with the daemon. Both remaining cases are expected failures in `tests/qemu/test_known_issues.py`.
 
 **Later.** The 2 ms window is closed, and systemd covers a killed keeper: see [the shared connection state](../vhost-user-connection-state.md).
+
+**More tests:** `test_memory_is_correct_if_the_guest_unloads_its_drivers_after_the_crash`,
+`test_memory_is_correct_if_the_source_daemon_is_stopped`, `test_guest_is_intact_if_both_daemons_are_down_at_the_end`,
+`test_stale_guest_is_refused_while_the_destination_daemon_is_down`,
+`test_memory_is_correct_if_a_supervised_daemon_is_killed_with_its_keeper`, `test_control_message_crashes.py`.

@@ -14,3 +14,6 @@ Safety does not depend on that process.
 **Cost.** One more request per volume at a start. A start waits for the other host of an unfinished migration.
 
 **Tests.** Those marked L14 in `tests/integration/test_libvirt_hook_faults.py`.
+
+**More tests:** `test_volumes_follow_the_domain_after_a_placement_outage`, `test_unfinished_migration_admits_no_second_instance`,
+`test_domain_migrates_back_after_an_unfinished_migration`.

@@ -25,3 +25,6 @@ the damaged file. An export with `--host` gets the extension after `qemu-img` ha
 **Cost.** An export reads its output once more, and its base's content. A restore reads the content twice.
 
 **Tests.** The first three in `tests/integration/test_export_integrity.py`.
+
+**More tests:** `test_modified_chain_file_is_refused`, `test_export_through_a_socket_has_a_checksum`,
+`test_restore_fails_if_the_export_changes_after_its_verification`.

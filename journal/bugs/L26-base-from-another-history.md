@@ -22,3 +22,6 @@ further changes of owner.
 
 **Tests.** `BaseComparisonTest`, and the two rollback tests in `tests/integration/test_export_integrity.py`. `RandomExportTest`
 shows that faults cause no false refusal.
+
+**More tests:** `test_base_from_another_history_is_refused_once_its_sequences_are_reused`,
+`test_export_fails_if_the_cluster_is_rolled_back_between_its_passes`.

@@ -22,3 +22,6 @@ would only shorten the window. `test_only_one_nbd_instance_writes_if_libvirt_run
 `test_volume_returns_to_no_source_that_has_released_its_domain`.
 
 **Later.** A resumed source now cancels the preparation before it writes: see [the design](../one-writing-instance.md).
+
+**More tests:** `test_second_migration_does_not_hide_the_end_of_the_first`,
+`test_source_does_not_write_while_its_status_file_may_be_outdated`.

@@ -11,3 +11,5 @@ attachment is still the owner, and detaches the stale one.
 Only a source of 0.4.0 still makes that abort; a newer one [waits for the hook](L39-stale-source-keeps-disk.md).
 
 **Test.** `test_resumed_source_waits_for_the_hook_of_the_destination`. None reaches the second listing's window.
+
+**More tests:** `test_stale_source_cannot_take_an_unwritten_volume_back`, `test_stale_source.py`.

@@ -13,3 +13,5 @@ names the volume's current attachment, and never changes a link. Any other domai
 **Cost.** None.
 
 **Tests.** `test_record_names_a_domain_only_in_its_own_attachments`, and `tests/integration/test_activation.py`.
+
+**More tests:** `test_activation_records_every_active_domain_and_starts_none`.

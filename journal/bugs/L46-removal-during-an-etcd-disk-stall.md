@@ -28,3 +28,5 @@ member again races with its deletion, and a listed member with a deletion marker
 `test_retained_replica_is_not_deleted_before_the_repair_ends` is the expected failure for the deletion that the second fix permits.
 
 **Fixed in 0.5.0:** the repair [reuses the replica](../replica-reuse.md).
+
+**More tests:** `test_late_tombstone_keeps_the_last_two_copies`.

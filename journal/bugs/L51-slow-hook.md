@@ -17,3 +17,5 @@ after a failed migration take a running domain's volume, as in W12.
 **Correction**, found by an independent model tester of the fix. A definition from `virsh dumpxml` has the metadata too, so
 an old mark made its start a migration, as in W12. The `migrate` hook now puts an id into the mark and the XML, and only a
 match lifts the expiry. Test: `test_old_mark_does_not_apply_to_a_definition_with_metadata`.
+
+**More tests:** `test_slow_prepare_hook_changes_the_outcome_of_no_migration`, `test_restore_ignores_the_mark_of_an_offline_migration`.

@@ -13,3 +13,5 @@ element. The GPT header is searched at each sector size up to 4,096 bytes.
 **Test.** `test_import_recognizes_variants_of_documents_and_sector_sizes`.
 
 A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.
+
+**More tests:** `test_import_infers_the_sector_size_of_an_mbr`.

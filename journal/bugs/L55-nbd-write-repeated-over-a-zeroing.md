@@ -21,3 +21,6 @@ with vhost-user from its first unfinished part. NBD does not distinguish a resen
 `test_write_that_is_resent_after_a_crash_keeps_a_later_zeroing` and `test_upgrade_keeps_a_zeroing_inside_a_write_that_waits_for_space` are expected failures.
 
 **Later.** A crash no longer causes this with vhost-user, and an NBD resend is a stated limit: see [the shared connection state](../vhost-user-connection-state.md).
+
+**More tests:** `test_zeroing_does_not_pass_the_write_that_it_overwrites`,
+`test_unanswered_write_takes_effect_after_a_crash_only_if_the_client_resends_it`.

@@ -25,3 +25,5 @@ against 26 s before L60. Two more lookups in the tail for each append were not m
 of a copy that was written or read in the same boot and epoch.
 
 **Tests.** `RepeatedAppendTest`, `test_corrupt_tail.py`.
+
+**More tests:** `test_member_rewrites_a_corrupt_record_before_it_acknowledges_the_repetition`.

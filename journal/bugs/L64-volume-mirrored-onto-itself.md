@@ -50,3 +50,5 @@ These designs were rejected without code:
 **Tests.** `test_libvirt_mirror.py`, `DelayedFirstWriteTest` and `DomainStatusTest`.
 
 **Later.** A killed watcher no longer admits the write: see [the design](../one-writing-instance.md).
+
+**More tests:** `test_stalled_destination_drops_the_first_write_of_an_exited_client`.

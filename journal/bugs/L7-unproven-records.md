@@ -43,3 +43,5 @@ and `--lost A,B` are the same as if D had never joined, and that recovery must s
 The remainder is fixed in 0.5.0 by [the proof by members](../proof-by-members.md), which needs no count of hosts.
 
 **Since 0.5.0.** [Witnesses](../witnesses.md) replace the host counts, and close the remaining case: one of three members proves nothing.
+
+**More tests:** `test_unproven_volume_waits_for_the_absent_hosts`.

@@ -17,3 +17,5 @@
   revoked would pass the test, but not protect against a leaked key.
 
 The remainder is part of the contract: see the [review of the limits](../contract-limits.md).
+
+**More tests:** `test_revoked_server_executes_no_command_of_a_client_without_an_update`.

@@ -1,6 +1,22 @@
 # Bug reports
 
-Each file gives the cause, the fix and its tests. Open bugs are under [known issues](../../README.md#known-issues).
+Each file gives the cause, the fix and its tests.
+
+## Open
+
+The README's [known issues](../../README.md#known-issues) state these for users.
+
+| Id | Trigger | Effect |
+|---|---|---|
+| [N47](N47-revoked-server-certificate.md) | A client's directory lacks the revocation of a server's certificate | That server can give the client false answers, but executes no command |
+| [G1](G1-refused-record.md), [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md), [G85](G85-full-thin-store-stops-cleaning.md) | A cluster is above 80%, a guest grows faster than copies move, or a thin store's file system is full | Growing volumes wait for space that the cluster has elsewhere. On a full file system all writes wait, and sometimes discards |
+| [G16](G16-crash-under-a-running-guest.md) | A daemon crashes under a libvirt domain with NBD disks | The guest pauses, or gets errors |
+| [G62](G62-retained-replica-blocks-repair.md) | A repair fits only in place of a replica that was removed before a metadata recovery | It waits for space |
+| [G52](G52-removed-hosts-in-a-backup.md) | A recovery uses a backup from before a `host remove` that ran under 0.4.0 | That host needs `--lost` |
+| [P1](P1-limit-lengthens-pause.md), [P16](P10-copies-delay-guests.md) | An NBD volume outside libvirt has an I/O limit; many hosts copy on one disk | The pause can exceed 50 ms |
+| [P10](P10-copies-delay-guests.md) | A repair runs on a device that cannot serve both its guests and a quarter of `copy_rate_min` | Guests' requests are delayed |
+
+## All reports
 
 - **Lost or wrong data:** [L1-cleaner-read-error](L1-cleaner-read-error.md), [L2-write-lost-in-automatic-abort](L2-write-lost-in-automatic-abort.md),
   [L3-closed-connection-order](L3-closed-connection-order.md), [L4-activation-revives-fenced-domain](L4-activation-revives-fenced-domain.md),
@@ -84,7 +100,8 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [W93-fence-counts-the-sources-writes](W93-fence-counts-the-sources-writes.md), [W94-G80-restarted-destination](W94-G80-restarted-destination.md),
   [W95-failed-second-migration](W95-failed-second-migration.md), [W96-delayed-claim](W96-delayed-claim.md),
   [W97-salvage-of-an-unfinished-restore](W97-salvage-of-an-unfinished-restore.md), [W98-start-during-a-takeover](W98-start-during-a-takeover.md),
-  [W99-another-domain-splits-a-release](W99-another-domain-splits-a-release.md), [W100-request-accepted-after-a-pause](W100-request-accepted-after-a-pause.md).
+  [W99-another-domain-splits-a-release](W99-another-domain-splits-a-release.md), [W100-request-accepted-after-a-pause](W100-request-accepted-after-a-pause.md),
+  [W101-W102-owner-misses-a-late-swap](W101-W102-owner-misses-a-late-swap.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -132,7 +149,7 @@ Each file gives the cause, the fix and its tests. Open bugs are under [known iss
   [G84-rolled-back-store-is-kept](G84-rolled-back-store-is-kept.md), [G85-full-thin-store-stops-cleaning](G85-full-thin-store-stops-cleaning.md),
   [G86-repeated-migration-reuses-an-attachment](G86-repeated-migration-reuses-an-attachment.md),
   [G87-expired-swap-applies-late](G87-expired-swap-applies-late.md),
-  [G88-blocked-reads-deadlock](G88-blocked-reads-deadlock.md).
+  [G88-blocked-reads-deadlock](G88-blocked-reads-deadlock.md), [G89-loss-while-witnesses-shrink](G89-loss-while-witnesses-shrink.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

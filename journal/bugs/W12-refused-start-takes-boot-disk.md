@@ -12,3 +12,5 @@ in `started` stays for a libvirt with another directory.
 **Cost.** None.
 
 **Test.** `test_start_after_an_offline_migration_is_refused_before_qemu_runs`.
+
+**More tests:** `test_old_mark_does_not_apply_to_a_definition_with_metadata`.

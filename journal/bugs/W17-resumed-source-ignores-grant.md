@@ -9,3 +9,5 @@
   exempt, because an idle volume would block it forever.
 - **Cost:** four calls for each volume that has migrated from the host, before the grant.
 - **Test:** `test_grant_waits_while_a_source_can_resume`.
+
+**More tests:** `test_removal_waits_while_a_source_can_resume`.

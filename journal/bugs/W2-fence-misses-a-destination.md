@@ -16,3 +16,6 @@ detached volumes is true.
 aborts an expired request with the same code as one that follows a release. The source's clock must now rule the expiry out.
 `test_fence_of_a_destination_spares_a_source_that_has_just_restarted` aims at that race, but did not meet it in
 its one run without the correction.
+
+**More tests:** `test_fence_includes_a_destination_that_has_not_recorded_its_switchover`,
+`test_fence_of_a_prepared_destination_leaves_the_volume_with_the_source`.

@@ -9,3 +9,6 @@ reach etcd.
 are checked against that size. An NBD client knows only the size of its handshake.
 
 **Tests.** `test_prepared_destination.py`.
+
+**More tests:** `test_switchover_brings_the_size_that_the_destination_has_missed`,
+`test_request_during_the_switchover_may_use_the_new_size`.

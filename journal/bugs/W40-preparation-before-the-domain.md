@@ -7,3 +7,5 @@
 **Fix.** A preparation with another domain is recorded again, for the same attachment.
 
 **Tests.** `test_domain_stays_recorded_if_its_migration_was_prepared_before_its_start`.
+
+**More tests:** `test_domain_stays_recorded_if_its_migration_was_prepared_before_its_activation`.

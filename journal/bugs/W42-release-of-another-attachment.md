@@ -9,3 +9,5 @@
 | W42 | A fenced domain's stop detached a later attachment on its host | The hook compared hosts | It compares the attachment that the domain's link names |
 
 **Tests.** Those marked W41 and W42 in `tests/integration/test_libvirt_hook_faults.py`.
+
+**More tests:** `test_stop_during_an_outage_of_the_daemon_detaches_afterwards`, `test_fenced_domain_leaves_a_later_attachment_on_its_host`.

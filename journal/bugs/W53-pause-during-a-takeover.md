@@ -7,3 +7,5 @@
 **Fix.** It counts unless the attachment has ended. The destination still decides whether the volume may return.
 
 **Test.** `test_pause_during_takeover.py`.
+
+**More tests:** `test_guest_that_was_paused_during_a_reload_resumes_after_a_failed_migration`.

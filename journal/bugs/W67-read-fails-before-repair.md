@@ -13,3 +13,5 @@ the coverage that shows its version to be current. Waiting until it is empty wou
 **Test.** `test_read_waits_for_the_repair_from_a_spare_that_has_returned`.
 
 A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.
+
+**More tests:** `test_read_uses_the_only_intact_copy_on_a_connected_spare`.

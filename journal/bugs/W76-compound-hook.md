@@ -16,3 +16,5 @@ that expanded to nothing, like an unset variable, ran patch(1), which succeeded;
 need both checks: a pipeline hides the hook's exit status, and a syntax error should precede the cycle.
 
 **Tests.** Those marked W76 in `test_patch_cycles.py`.
+
+**More tests:** `test_hook_must_be_a_single_command`, `test_hook_may_force_a_redirection`, `test_hook_that_expands_to_no_command_fails`.

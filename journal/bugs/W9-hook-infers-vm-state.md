@@ -19,3 +19,7 @@ detach on silence. It now requires it at once after a write, and otherwise when 
 **Remains.** A source's requests to a volume that has switched over fail until it has returned.
 
 **Tests.** Those marked W9 and W10 in `tests/integration/test_libvirt_hook_faults.py`.
+
+**More tests:** `test_forced_detach_lets_a_domain_start_while_its_former_source_is_down`,
+`test_volumes_move_to_a_running_domain_without_a_connection`, `test_unwritten_volume_returns_once_its_source_answers`,
+`test_grant_waits_while_a_source_can_resume`.

@@ -15,3 +15,6 @@
 **Correction,** found by an independent model tester of the fix. A placement service of 0.4.0 lists no attachment id, so the refused start's
 release aborted a preparation that another client was using. A release without a link now leaves every attachment in use
 (`test_refused_start_keeps_a_preparation_that_a_client_uses`).
+
+**More tests:** `test_hook_during_a_takeover_returns_the_volume_to_its_source`,
+`test_start_fails_if_its_host_becomes_the_owner_after_the_listing`.

@@ -20,7 +20,6 @@ MOCKS = {
 
 
 def test_activation_records_every_active_domain_and_starts_none(tmp_path):
-    """L4, W31"""
     for path in ("usr/bin", "run/remora-libvirt"):
         (tmp_path / path).mkdir(parents=True)
     for name, script in MOCKS.items():

@@ -27,7 +27,6 @@ def create_detached_volume(cluster):
 
 @pytest.mark.parametrize("verb", COMMANDS)
 def test_command_fails_while_only_etcd_has_its_change(cluster, verb):
-    """W22, W23."""
     volume = create_detached_volume(cluster)
     cluster.kill(*list_member_hosts(volume))
     with pytest.raises(CommandError, match="a loss of etcd's data may undo that"):
@@ -43,7 +42,6 @@ def test_forced_deletion_needs_no_host(cluster):
 @pytest.mark.parametrize("was_attached", [False, True])
 @pytest.mark.parametrize("verb", COMMANDS)
 def test_recovery_keeps_an_acknowledged_change(cluster, tmp_path, verb, was_attached):
-    """W22, W23."""
     volume = create_detached_volume(cluster) if was_attached else Volume(cluster, "db", 4 * MIB)
     cluster.run(f"metadata backup {tmp_path}/backup")
     hosts = list_member_hosts(volume)
@@ -62,7 +60,7 @@ def test_recovery_keeps_an_acknowledged_change(cluster, tmp_path, verb, was_atta
 
 @pytest.mark.cluster(nodes=3, replacement_delay=600)
 def test_recovery_keeps_a_deletion_that_a_new_member_has_confirmed(cluster):
-    """W83: only host2's record survives, and it does not list the new member on host1."""
+    """Only host2's record survives, and it does not list the new member on host1."""
     volume = create_detached_volume(cluster)
     former_store_id = volume.get_member("host1")["store_id"]
     cluster.kill("host1", "host2")
@@ -82,7 +80,7 @@ def test_recovery_keeps_a_deletion_that_a_new_member_has_confirmed(cluster):
 
 @pytest.mark.parametrize("loses_etcd", [False, True])
 def test_backup_of_an_earlier_generation_restores_no_deleted_volume(cluster, tmp_path, loses_etcd):
-    """W86: no surveyed store has a marker."""
+    """No surveyed store has a marker."""
     volume = create_detached_volume(cluster)
     cluster.run(f"metadata backup {tmp_path}/backup")
     volume.run("delete")
@@ -101,7 +99,6 @@ def test_backup_of_an_earlier_generation_restores_no_deleted_volume(cluster, tmp
 @pytest.mark.cluster(nodes=6)
 @pytest.mark.parametrize("restarts_daemons", [False, True])
 def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path, restarts_daemons):
-    """G52."""
     guest = create_filled_guest(cluster, MIB)
     cluster.run(f"metadata backup {tmp_path}/backup")
     removed_hosts = set(cluster.get_host_names()) - set(list_member_hosts(guest.volume))
@@ -125,7 +122,6 @@ def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path, restar
 
 @pytest.mark.cluster(nodes=4)
 def test_host_removed_after_a_recovery_is_not_required_by_the_next(cluster):
-    """G63."""
     cluster.run("metadata recover")
     cluster.wait_for_leader()
     cluster.run("host remove host3")
@@ -135,7 +131,7 @@ def test_host_removed_after_a_recovery_is_not_required_by_the_next(cluster):
 
 @pytest.mark.cluster(nodes=4)
 def test_recovery_reads_a_host_removal_from_etcd(cluster, tmp_path):
-    """G52: the labels record the removal only seconds later."""
+    """The labels record the removal only seconds later."""
     cluster.run(f"metadata backup {tmp_path}/backup")
     cluster.run("host remove host3")
     cluster.kill("host3")
@@ -143,7 +139,6 @@ def test_recovery_reads_a_host_removal_from_etcd(cluster, tmp_path):
 
 
 def test_repeated_recovery_restores_no_deleted_volume(cluster, tmp_path):
-    """W79."""
     volume = Volume(cluster, "db", MIB)
     cluster.run(f"metadata backup {tmp_path}/backup")
     volume.run("delete")
@@ -174,7 +169,6 @@ def start_with_new_store(cluster, wiped_host):
 
 @pytest.mark.cluster(nodes=6)
 def test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup(cluster):
-    """L57."""
     lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
     start_with_new_store(cluster, wiped_host)
     replace_etcd(cluster)
@@ -184,7 +178,7 @@ def test_store_replaced_before_the_loss_of_etcd_proves_nothing_without_a_backup(
 
 @pytest.mark.cluster(nodes=6)
 def test_store_replaced_between_two_recoveries_proves_nothing(cluster, tmp_path):
-    """L57: the backup lists the absent hosts, but not `wiped_host` with its former store."""
+    """The backup lists the absent hosts, but not `wiped_host` with its former store."""
     lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
     run_dev_etcdctl(cluster, "administrator",
                     f"del /remora/v1/hosts/{wiped_host}").check_returncode()
@@ -199,7 +193,7 @@ def test_store_replaced_between_two_recoveries_proves_nothing(cluster, tmp_path)
 
 @pytest.mark.cluster(nodes=6)
 def test_store_formatted_between_two_recoveries_proves_nothing(cluster, tmp_path):
-    """L71: the backup lists the absent hosts, but not `host` with its former store."""
+    """The backup lists the absent hosts, but not `host` with its former store."""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     guest.volume.run("detach")

@@ -18,7 +18,6 @@ PROBE_TIMEOUT_S = 2
 
 
 def test_only_one_of_two_hypervisors_fences_a_stopped_owner(cluster):
-    """W25"""
     volume = create_filled_guest(cluster, MIB).volume
     hosts = volume.get_remote_hosts()
     destination = volume.get_hosts_without_copy()[0]
@@ -37,7 +36,6 @@ def test_only_one_of_two_hypervisors_fences_a_stopped_owner(cluster):
 
 
 def test_former_owner_cannot_take_a_volume_back_before_its_migration_is_recorded():
-    """A3"""
     with create_deployment() as deployment, ThreadPoolExecutor() as executor:
         start_cluster(deployment)
         guest = create_filled_guest(deployment.administrator, MIB)
@@ -54,7 +52,6 @@ def test_former_owner_cannot_take_a_volume_back_before_its_migration_is_recorded
 
 
 def test_failed_direct_migration_names_both_possible_owners(cluster, firewall):
-    """W7"""
     volume = create_filled_guest(cluster, MIB).volume
     volume.wait_until_converged()
     destination = volume.get_hosts_without_copy()[0]
@@ -74,7 +71,6 @@ def test_failed_direct_migration_names_both_possible_owners(cluster, firewall):
 
 
 def test_migration_is_not_resent_after_its_leader_has_hung():
-    """W44"""
     with create_deployment() as deployment, ThreadPoolExecutor() as executor:
         start_cluster(deployment, placement_count=2)
         volume = create_filled_guest(deployment.administrator, MIB).volume

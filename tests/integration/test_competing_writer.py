@@ -1,4 +1,4 @@
-"""G24: another process takes all space that becomes free on the stores' file systems."""
+"""Another process takes all space that becomes free on the stores' file systems."""
 
 import os
 import subprocess

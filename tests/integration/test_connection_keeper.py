@@ -1,4 +1,4 @@
-"""L13: a vhost-user connection outlasts the end of any process but the last that has it."""
+"""A vhost-user connection outlasts the end of any process but the last that has it."""
 
 import os
 import random

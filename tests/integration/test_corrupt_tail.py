@@ -13,7 +13,6 @@ from tests.support.waiting import wait_until
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_member_rewrites_a_corrupt_record_before_it_acknowledges_the_repetition(cluster):
-    """L60"""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     # The owner sequences no write once it has noticed the failure of host2.

@@ -18,7 +18,6 @@ def corrupt_block(guest, host, block):
 
 @pytest.mark.sanitized
 def test_read_combines_members_that_are_damaged_in_different_blocks(cluster):
-    """L17"""
     guest = create_filled_guest(cluster, MIB)
     hosts = guest.volume.wait_until_converged()["replica_hosts"]
     for intact_block, host in enumerate(hosts):
@@ -31,7 +30,6 @@ def test_read_combines_members_that_are_damaged_in_different_blocks(cluster):
 @pytest.mark.sanitized
 @pytest.mark.cluster(nodes=3)  # A spare might still have the block.
 def test_read_of_a_block_fails_if_its_other_copies_are_on_lost_disks(cluster):
-    """G26"""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     remote_hosts = guest.volume.get_remote_hosts()
@@ -51,7 +49,6 @@ def test_read_of_a_block_fails_if_its_other_copies_are_on_lost_disks(cluster):
 @pytest.mark.sanitized
 @pytest.mark.cluster(nodes=4, scrub_period=1, capacity="256MiB")
 def test_spare_repairs_its_damaged_block(cluster):
-    """P12"""
     guest = create_filled_guest(cluster, MIB)
     volume = guest.volume
     volume.wait_until_converged()
@@ -70,7 +67,7 @@ def test_spare_repairs_its_damaged_block(cluster):
 
 @pytest.mark.cluster(nodes=4)
 def test_read_uses_the_only_intact_copy_on_a_connected_spare(cluster):
-    """W67: the read itself detects the damage, so no repair precedes it."""
+    """The read itself detects the damage, so no repair precedes it."""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     lost_host, other_host = guest.volume.get_remote_hosts()
@@ -89,7 +86,6 @@ def test_read_uses_the_only_intact_copy_on_a_connected_spare(cluster):
 
 @pytest.mark.cluster(nodes=4)
 def test_read_waits_for_the_repair_from_a_spare_that_has_returned(cluster):
-    """W67"""
     guest = create_filled_guest(cluster, MIB)
     volume = guest.volume
     volume.wait_until_converged()
@@ -111,7 +107,6 @@ def test_read_waits_for_the_repair_from_a_spare_that_has_returned(cluster):
 
 
 def test_read_waits_for_a_spare_that_may_have_the_block(cluster):
-    """G26"""
     guest = create_filled_guest(cluster, MIB)
     hosts = guest.volume.wait_until_converged()["replica_hosts"]
     cluster.kill(*guest.volume.get_hosts_without_copy())
@@ -124,7 +119,6 @@ def test_read_waits_for_a_spare_that_may_have_the_block(cluster):
 
 @pytest.mark.cluster(nodes=3)
 def test_damaged_partial_last_block_can_be_overwritten(cluster):
-    """G56"""
     guest = create_filled_guest(cluster, MIB + KIB)
     for host in guest.volume.wait_until_converged()["replica_hosts"]:
         corrupt_block(guest, host, MIB // BLOCK_BYTES)

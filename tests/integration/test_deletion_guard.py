@@ -1,4 +1,4 @@
-"""L8: `volume delete` needs evidence that no guest can use the volume."""
+"""`volume delete` needs evidence that no guest can use the volume."""
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress

@@ -408,7 +408,7 @@ def test_interrupted_preallocation_is_repeated(cluster):
 @requires_root
 @pytest.mark.cluster(nodes=3, capacity="100MiB", preallocate="")
 def test_space_of_an_interrupted_preallocation_is_available_at_once(cluster):
-    """G68. Like XFS's background work, the open descriptor delays the effect of an unlink."""
+    """Like XFS's background work, the open descriptor delays the effect of an unlink."""
     cluster.kill("host0")
     cluster.run("dev wipe host0")
     directory = cluster.get_data_directory("host0")

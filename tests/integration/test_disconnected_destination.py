@@ -1,4 +1,4 @@
-"""A prepared destination whose client disconnects during the switchover (L45)."""
+"""A prepared destination whose client disconnects during the switchover."""
 
 import os
 import signal
@@ -59,7 +59,6 @@ def test_first_write_completes_after_a_request_to_disconnect(cluster):
 
 
 def test_source_keeps_the_volume_after_a_short_partition(cluster, firewall):
-    """W74"""
     guest = create_filled_guest(cluster, MIB)
     destination_uri = guest.volume.prepare_migration("host4")
     destination = connect_nbd(destination_uri)

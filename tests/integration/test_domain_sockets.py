@@ -1,4 +1,4 @@
-"""A4: the sockets' group gives no access to the disk of a libvirt domain."""
+"""The sockets' group gives no access to the disk of a libvirt domain."""
 
 import fcntl
 import os
@@ -80,7 +80,6 @@ def test_process_of_the_domain_keeps_its_earlier_connection(deployment, volume):
 
 
 def test_start_of_a_domain_closes_the_socket_of_an_earlier_preparation(deployment, volume):
-    """A10"""
     volume.attach("host1")
     uri = volume.prepare_migration("host0")
     Domain(deployment, "host1", ["db"]).start()

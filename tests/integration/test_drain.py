@@ -37,7 +37,6 @@ def test_drained_host_holds_nothing_and_copies_never_drop(cluster):
 
 @pytest.mark.parametrize("outcome", ["source_exits", "destination_writes"])
 def test_drain_waits_while_a_source_can_resume(cluster, outcome):
-    """W48."""
     volume, source, destination = start_source(cluster)
     source.stop_ring()
     destination.start_ring()

@@ -41,7 +41,6 @@ def run_duplicate_daemon(cluster, extra_config="", extra_directories=()):
 
 
 def test_duplicate_of_a_running_host_is_refused(cluster):
-    """G19."""
     guest = create_filled_guest(cluster, MIB)
     with run_duplicate_daemon(cluster) as output:
         assert "is already running at" in output

@@ -78,7 +78,6 @@ def truncate_file(path, _block):
     (corrupt_data, "checksum"), (commit_overlay, "checksum"), (clear_l1_entry, "checksum"),
     (corrupt_sequence, "header .* is corrupt"), (truncate_file, "is truncated")])
 def test_modified_chain_file_is_refused(cluster, tmp_path, modify_file, message):
-    """L15, L25"""
     guest = create_filled_guest(cluster, MIB)
     full, top = tmp_path / "full.qcow2", tmp_path / "top.qcow2"
     guest.volume.run("export", str(full))
@@ -103,7 +102,6 @@ def test_modified_chain_file_is_refused(cluster, tmp_path, modify_file, message)
 
 @pytest.mark.cluster(nodes=3)
 def test_export_through_a_socket_has_a_checksum(cluster, tmp_path):
-    """L15"""
     guest = create_filled_guest(cluster, MIB + 512)
     guest.volume.run("detach")
     path = tmp_path / "db.qcow2"
@@ -124,7 +122,6 @@ def test_export_through_a_socket_has_a_checksum(cluster, tmp_path):
 
 @pytest.mark.cluster(nodes=3)
 def test_restore_fails_if_the_export_changes_after_its_verification(cluster, tmp_path):
-    """L15"""
     guest = create_filled_guest(cluster, 128 * MIB)
     path = tmp_path / "db.qcow2"
     guest.volume.run("export", str(path))
@@ -142,7 +139,6 @@ def test_restore_fails_if_the_export_changes_after_its_verification(cluster, tmp
 
 @pytest.mark.cluster(nodes=3)
 def test_restore_keeps_reading_a_base_that_is_replaced_after_its_verification(cluster, tmp_path):
-    """L36"""
     guest = create_filled_guest(cluster, MIB)
     full, top = tmp_path / "full.qcow2", tmp_path / "top.qcow2"
     guest.volume.run("export", str(full))
@@ -162,7 +158,6 @@ def test_restore_keeps_reading_a_base_that_is_replaced_after_its_verification(cl
 
 @pytest.mark.cluster(nodes=3)
 def test_overwrite_keeps_the_volume_if_the_image_is_unreadable(cluster, tmp_path):
-    """L23"""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.run("detach")
     source, encrypted, compressed, empty = (
@@ -200,7 +195,6 @@ def write_in_new_epoch(guest, offset, write_count):
 
 @pytest.mark.cluster(nodes=3)
 def test_base_from_another_history_is_refused_once_its_sequences_are_reused(cluster, tmp_path):
-    """L26"""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.run("detach")
     copy_cluster(cluster, cluster.directory, tmp_path / "snapshot")
@@ -218,7 +212,6 @@ def test_base_from_another_history_is_refused_once_its_sequences_are_reused(clus
 
 @pytest.mark.cluster(nodes=3, copy_rate="1MiB")
 def test_export_fails_if_the_cluster_is_rolled_back_between_its_passes(cluster, tmp_path):
-    """L26"""
     guest = create_filled_guest(cluster, 8 * MIB)
     guest.volume.run("detach")
     copy_cluster(cluster, cluster.directory, tmp_path / "snapshot")
@@ -239,7 +232,7 @@ def test_export_fails_if_the_cluster_is_rolled_back_between_its_passes(cluster, 
 @pytest.mark.parametrize("stored_cluster", EXPORT_ARCHIVES, indirect=True,
                          ids=lambda path: path.name)
 def test_stored_chain_is_restored_and_extended(stored_cluster):  # noqa: F811
-    """L16: the concatenation of the chain's backing file names exceeds PATH_MAX."""
+    """The concatenation of the chain's backing file names exceeds PATH_MAX."""
     cluster = stored_cluster
     paths = sorted(cluster.directory.glob("expected/*/db.qcow2"))
     for path in (paths[0], paths[2], paths[4], paths[-1]):
@@ -274,7 +267,6 @@ def test_stored_chain_is_restored_and_extended(stored_cluster):  # noqa: F811
 @pytest.mark.parametrize("export_options, commands", [("", ["import"]),
                                                       ("--host host0", ["import", "restore"])])
 def test_export_opened_for_writing_is_verified(cluster, tmp_path, export_options, commands):
-    """L62"""
     guest = create_filled_guest(cluster, MIB + 512)
     guest.volume.run("detach")
     path = tmp_path / "db.qcow2"
@@ -297,7 +289,6 @@ def test_export_opened_for_writing_is_verified(cluster, tmp_path, export_options
 
 @pytest.mark.cluster(nodes=3)
 def test_overlay_merged_with_its_base_is_verified(cluster, tmp_path):
-    """L62"""
     guest = create_filled_guest(cluster, MIB)
     for offset in (4096, 16384 + 1024, 65536 - 512):  # `rebase` omits these sectors.
         guest.write_zeroes(offset, 1024)
@@ -318,7 +309,6 @@ def test_overlay_merged_with_its_base_is_verified(cluster, tmp_path):
 
 @pytest.mark.cluster(nodes=3)
 def test_image_that_qemu_marked_corrupt_is_refused(cluster, tmp_path):
-    """L61"""
     path = tmp_path / "image.qcow2"
     run_tool("qemu-img", "create", "-f", "qcow2", path, "1M")
     with open(path, "r+b") as file:

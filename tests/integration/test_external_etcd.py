@@ -146,7 +146,6 @@ def test_daemon_verifies_etcd_and_follows_a_change_of_its_own_certificate(etcd):
 
 
 def test_rotation_waits_until_etcd_trusts_the_new_authority(etcd):
-    """G17."""
     administrator = etcd.deployment.administrator
     authority_path = administrator.directory / "certificates/ca.crt"
     address = etcd.initialize(administrator, etcd.issue("root"))
@@ -166,7 +165,6 @@ def test_rotation_waits_until_etcd_trusts_the_new_authority(etcd):
 
 
 def test_revocation_is_complete_once_etcd_has_the_crl_and_has_restarted(etcd):
-    """A7."""
     administrator = etcd.deployment.administrator
     certificates = administrator.directory / "certificates"
     etcd.initialize(administrator)
@@ -183,7 +181,6 @@ def test_revocation_is_complete_once_etcd_has_the_crl_and_has_restarted(etcd):
 
 
 def test_revocation_is_incomplete_after_an_overwrite_of_the_crl_without_a_restart(etcd):
-    """A7."""
     administrator = etcd.deployment.administrator
     certificates = administrator.directory / "certificates"
     etcd.initialize(administrator)
@@ -205,7 +202,7 @@ def test_revocation_is_incomplete_after_an_overwrite_of_the_crl_without_a_restar
 
 
 def test_revocation_does_not_take_a_step_of_the_clock_for_a_restart(etcd):
-    """A7. etcd derives its start time from `btime` in /proc/stat, which follows the wall clock."""
+    """etcd derives its start time from `btime` in /proc/stat, which follows the wall clock."""
     administrator = etcd.deployment.administrator
     certificates = administrator.directory / "certificates"
     etcd.initialize(administrator)
@@ -228,7 +225,6 @@ def test_revocation_does_not_take_a_step_of_the_clock_for_a_restart(etcd):
 
 
 def test_etcd_with_its_own_certificates_permits_rotation_but_confirms_no_revocation(etcd):
-    """G17, A7."""
     administrator = etcd.deployment.administrator
     address = etcd.initialize(administrator, etcd.issue("root"))
     etcd.start()

@@ -135,7 +135,6 @@ def test_restarted_destination_reads_without_its_source(restarted_guest):
 
 
 def test_fence_does_not_take_the_sources_writes_for_the_destinations(cluster, firewall):
-    """W93"""
     volume = Volume(cluster, "db", MIB)
     source = VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"])
     source.start_ring()

@@ -20,7 +20,6 @@ def assert_write_fails(guest, cookie):
 @pytest.mark.parametrize("is_prepared", [False, True])
 def test_fence_includes_a_destination_that_has_not_recorded_its_switchover(cluster, firewall,
                                                                            is_prepared):
-    """W2"""
     guest = create_filled_guest(cluster, MIB)
     if is_prepared:
         guest.connect(guest.volume.prepare_migration("host4"))
@@ -34,7 +33,6 @@ def test_fence_includes_a_destination_that_has_not_recorded_its_switchover(clust
 
 
 def test_fence_of_a_prepared_destination_leaves_the_volume_with_the_source(cluster):
-    """W2"""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.prepare_migration("host4")
     assert cluster.run("host fence host4 --force")["detached_volumes"] == []
@@ -43,7 +41,6 @@ def test_fence_of_a_prepared_destination_leaves_the_volume_with_the_source(clust
 
 
 def test_fence_of_a_destination_spares_a_source_that_has_just_restarted(cluster):
-    """W2"""
     volume = create_filled_guest(cluster, MIB).volume
     for _ in range(5):
         volume.prepare_migration("host4")
@@ -58,7 +55,6 @@ def test_fence_of_a_destination_spares_a_source_that_has_just_restarted(cluster)
 
 
 def test_repeated_fence_fails_while_the_host_still_has_three_members(cluster, firewall):
-    """W3"""
     guest = create_filled_guest(cluster, MIB)
     hosts = guest.volume.wait_until_converged()["replica_hosts"]
     with ThreadPoolExecutor() as executor, firewall.separate_processes(hosts):

@@ -14,7 +14,6 @@ from tests.support.waiting import wait_until
 
 @pytest.mark.cluster(nodes=6)
 def test_unproven_volume_is_kept_while_its_hosts_are_silent(cluster):
-    """L58"""
     volume = create_filled_guest(cluster, MIB).volume
     volume.wait_until_converged()
     silent_hosts = list_member_hosts(volume, "full")
@@ -26,7 +25,6 @@ def test_unproven_volume_is_kept_while_its_hosts_are_silent(cluster):
 
 @pytest.mark.cluster(nodes=3)
 def test_salvage_permits_no_deletion_of_later_writes(cluster, firewall):
-    """L59"""
     guest = create_filled_guest(cluster, MIB)
     with firewall.separate_processes(["host0", "host1"], ["placement"]):
         wait_until(lambda: not any(cluster.get_host(host)["is_up"] for host in ("host0", "host1")))
@@ -39,7 +37,6 @@ def test_salvage_permits_no_deletion_of_later_writes(cluster, firewall):
 
 @pytest.mark.cluster(nodes=3)
 def test_salvage_permits_no_deletion_of_a_write_whose_commit_no_member_knows(cluster, firewall):
-    """L59"""
     guest = create_filled_guest(cluster, MIB)
     owner_pid = cluster.get_processes()["host0"]["pid"]
     with firewall.separate_processes(["host0", "host1"], ["placement"]):

@@ -34,7 +34,7 @@ def check_range(guest, offset, length):
 @pytest.mark.cluster(nodes=3, capacity="4GiB")
 @pytest.mark.parametrize("action", ["discard", "delete", "restart"])
 def test_waiting_write_blocks_nothing_on_a_full_file_system(cluster, action):
-    """G1: the store refused a write that had a sequence."""
+    """A write that already has a sequence must not be refused by its store."""
     with mount_small_file_systems(cluster) as filler_paths:
         guest = Guest(Volume(cluster, "db", 256 * MIB))
         filler_paths[2].write_bytes(bytes(96 * MIB))
@@ -56,7 +56,7 @@ def test_waiting_write_blocks_nothing_on_a_full_file_system(cluster, action):
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_discards_continue_after_a_burst_of_many_guests(cluster):
-    """G1: the uncommitted writes of all volumes exceeded the stores' margin."""
+    """The uncommitted writes of all volumes together must fit the stores' margin."""
     base_guest = create_filled_guest(cluster, 88 * MIB, "base")
     guests = [Guest(Volume(cluster, f"v{index}", 12 * MIB), f"host{index % 3}")
               for index in range(24)]
@@ -76,7 +76,7 @@ def test_discards_continue_after_a_burst_of_many_guests(cluster):
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_unaligned_discard_continues_in_a_full_cluster(cluster):
-    """G23: its partial blocks waited for space like any data."""
+    """The discard's partial blocks must not wait for space."""
     guest = Guest(Volume(cluster, "db", 128 * MIB))
     offset, _ = write_until_stalled(guest)
     for discard_offset in (0, offset + 2 * MIB):
@@ -87,7 +87,7 @@ def test_unaligned_discard_continues_in_a_full_cluster(cluster):
 @requires_root
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_stores_open_without_a_free_inode(cluster):
-    """G25: the map's reserve held only bytes."""
+    """The map's reserve must hold inodes as well as bytes."""
     hosts = cluster.get_host_names()
     with mount_small_file_systems(cluster) as filler_paths:
         guest = create_filled_guest(cluster, 4 * MIB)
@@ -108,7 +108,7 @@ def test_stores_open_without_a_free_inode(cluster):
 
 @requires_root
 def test_small_store_starts_with_the_capacity_that_earlier_releases_accepted(tmp_path):
-    """G8: its first fix refused such a configuration after the disk was replaced."""
+    """The configuration must stay valid after a replacement of the disk."""
     cluster = Cluster(tmp_path / "cluster")
     cluster.run("dev init --nodes 3 --preallocate --capacity 120MiB")
     directory = cluster.get_data_directory("host0")
@@ -125,7 +125,7 @@ def test_small_store_starts_with_the_capacity_that_earlier_releases_accepted(tmp
 @requires_root
 @pytest.mark.cluster(nodes=3, capacity="192MiB", preallocate="")
 def test_discard_resumes_a_preallocated_store_whose_map_is_full(cluster):
-    """G8: nothing gave the map space. A restart takes the lent segments back."""
+    """The log lends segments to the map, and a restart takes them back."""
     with mount_small_file_systems(cluster) as filler_paths:
         volume = Volume(cluster, "db", 2**16 * CHUNK_BYTES)
         handle = connect_nbd(volume.attach("host0"))
@@ -166,7 +166,6 @@ def test_discard_resumes_a_preallocated_store_whose_map_is_full(cluster):
                  id="preallocated"),
     pytest.param("ext4", marks=pytest.mark.cluster(nodes=3, capacity="4GiB"), id="thin-ext4")])
 def test_store_without_its_reserve_opens_on_a_full_file_system(cluster, file_system):
-    """N24."""
     with mount_small_file_systems(cluster, file_system) as filler_paths:
         guest = create_filled_guest(cluster, 4 * MIB)
         cluster.kill("host1")
@@ -182,7 +181,7 @@ def test_store_without_its_reserve_opens_on_a_full_file_system(cluster, file_sys
 @pytest.mark.sanitized
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_new_connection_reads_and_discards_in_a_full_cluster(cluster):
-    """G22: it waited for the closed connection's writes, which waited for space."""
+    """A closed connection's writes that wait for space must not delay the new one."""
     guest = Guest(Volume(cluster, "db", 128 * MIB))
     offset, _ = write_until_stalled(guest)
     guest.handle = None
@@ -195,7 +194,7 @@ def test_new_connection_reads_and_discards_in_a_full_cluster(cluster):
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_read_passes_a_write_that_is_repeated_in_a_full_cluster(cluster):
-    """G1: all reads waited for that write, not only those that overlap it."""
+    """Only the reads that overlap the repeated write wait for it."""
     guest = Guest(Volume(cluster, "db", 128 * MIB))
     offset, _ = write_until_stalled(guest)
     cluster.kill(*cluster.get_host_names())

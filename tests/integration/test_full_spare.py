@@ -13,7 +13,6 @@ from tests.support.waiting import wait_until
 @pytest.mark.cluster(nodes=4, capacity="4GiB")
 @pytest.mark.parametrize("role", ["spare", "full"])
 def test_full_file_system_of_an_idle_member_is_critical_and_blocks_a_grant(cluster, role):
-    """W61."""
     with mount_small_file_systems(cluster) as filler_paths:
         guest = create_filled_guest(cluster, MIB)
         guest.volume.wait_until_converged()

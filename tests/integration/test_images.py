@@ -130,7 +130,6 @@ def test_import_refuses_what_is_not_a_whole_raw_image(cluster, tmp_path):
 
 
 def test_import_recognizes_variants_of_documents_and_sector_sizes(cluster, tmp_path):
-    """L52"""
     path = tmp_path / "disk.img"
     body = "<p>Not found</p>" * 100
     documents = [("\r\n <!DocType html>" + body).encode(), ("<HTML>" + body).encode(),
@@ -150,7 +149,6 @@ def test_import_recognizes_variants_of_documents_and_sector_sizes(cluster, tmp_p
 
 @pytest.mark.parametrize("sector_bytes", [512, 4096])
 def test_import_infers_the_sector_size_of_an_mbr(cluster, tmp_path, sector_bytes):
-    """L52"""
     path = tmp_path / "disk.img"
     mbr = struct.pack("<450xB3xII48xH", 0x83, MIB // sector_bytes, 15 * MIB // sector_bytes, 0xaa55)
     path.write_bytes(mbr.ljust(16 * MIB, b"\0"))

@@ -62,7 +62,6 @@ def assert_volume_content(cluster, expected):
 
 
 def test_verifying_restore_does_not_overwrite_a_later_restore(cluster, tmp_path, verifying_image):
-    """L43"""
     volume = Volume(cluster, "db", MIB)
     command = "volume restore db {} --host host0 --overwrite"
     second_image = create_raw_image(tmp_path / "second.raw")
@@ -79,7 +78,6 @@ def test_verifying_restore_does_not_overwrite_a_later_restore(cluster, tmp_path,
 
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_restore_copies_the_file_that_it_verified(cluster, tmp_path, verifying_image, is_replaced):
-    """L42"""
     Volume(cluster, "db", MIB)
     expected = verifying_image.read_bytes()
     command = f"volume restore db {verifying_image} --host host0 --overwrite"
@@ -94,7 +92,6 @@ def test_restore_copies_the_file_that_it_verified(cluster, tmp_path, verifying_i
 
 
 def test_suspended_restore_does_not_complete_a_later_restore(cluster, tmp_path, suspending_image):
-    """L24"""
     volume = Volume(cluster, "db", 32 * MIB)
     command = "volume restore db {} --host host0 --overwrite"
     with start_command(cluster, command.format(suspending_image)) as first_restore:
@@ -114,7 +111,7 @@ def test_suspended_restore_does_not_complete_a_later_restore(cluster, tmp_path, 
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_suspended_import_keeps_the_result_of_a_later_restore(cluster, tmp_path, suspending_image,
                                                               is_interrupted):
-    """L35: the cleanup of a failed import must not delete a volume that is complete."""
+    """The cleanup of a failed import must not delete a volume that is complete."""
     with start_command(cluster, f"volume import db {suspending_image} --host host0") as process:
         wait_until_suspended(process)
         cluster.run("volume detach db")
@@ -131,7 +128,7 @@ def test_suspended_import_keeps_the_result_of_a_later_restore(cluster, tmp_path,
 
 @pytest.mark.cluster(nodes=3, copy_rate="1MiB")
 def test_repeated_signals_do_not_prevent_the_cleanup(cluster, tmp_path):
-    """P14: a closed terminal delivers SIGHUP twice, and timeout(1) does so with any signal."""
+    """A closed terminal delivers SIGHUP twice, and timeout(1) does so with any signal."""
     create_filled_guest(cluster, 64 * MIB)
     for signal_number in (signal.SIGHUP, signal.SIGTERM, signal.SIGINT):
         with start_command(cluster, f"volume export db {tmp_path}/db.raw") as export:
@@ -144,7 +141,6 @@ def test_repeated_signals_do_not_prevent_the_cleanup(cluster, tmp_path):
 
 @pytest.mark.cluster(nodes=3)
 def test_import_succeeds_if_the_caller_ignores_sigchld(cluster, tmp_path):
-    """G74"""
     subprocess.run(["env", "--ignore-signal=CHLD", BUILD_DIRECTORY / "remora", "volume", "import",
                     "db", create_raw_image(tmp_path / "db.raw"), "--host", "host0",
                     "--cluster", cluster.directory], check=True, timeout=TIMEOUT_S)
@@ -152,7 +148,6 @@ def test_import_succeeds_if_the_caller_ignores_sigchld(cluster, tmp_path):
 
 @pytest.mark.cluster(nodes=3)
 def test_export_beyond_the_file_size_limit_leaves_no_file(cluster, tmp_path):
-    """G74"""
     create_filled_guest(cluster, 4 * MIB)
     for name in ("db.raw", "db.qcow2"):
         export = subprocess.run(["prlimit", f"--fsize={MIB}", BUILD_DIRECTORY / "remora", "volume",
@@ -164,7 +159,6 @@ def test_export_beyond_the_file_size_limit_leaves_no_file(cluster, tmp_path):
 
 @pytest.mark.cluster(nodes=3, copy_rate="1MiB")
 def test_export_under_nohup_ignores_sighup(cluster, tmp_path):
-    """P14"""
     create_filled_guest(cluster, 8 * MIB)
     with subprocess.Popen(["nohup", BUILD_DIRECTORY / "remora", "volume", "export", "db",
                            tmp_path / "db.raw", "--cluster", cluster.directory],
@@ -177,7 +171,6 @@ def test_export_under_nohup_ignores_sighup(cluster, tmp_path):
 @pytest.mark.cluster(nodes=3, copy_rate="1MiB")
 @pytest.mark.parametrize("may_overwrite", [False, True])
 def test_export_publishes_all_images_or_none(cluster, tmp_path, may_overwrite):
-    """W35"""
     for name in "ab":
         create_filled_guest(cluster, 6 * MIB, name)
     first_path, second_path = tmp_path / "a.raw", tmp_path / "b.raw"
@@ -196,7 +189,7 @@ def test_export_publishes_all_images_or_none(cluster, tmp_path, may_overwrite):
 
 @pytest.mark.cluster(nodes=3, copy_rate="1MiB")
 def test_export_times_out_without_the_placement_service(cluster, tmp_path, capfd):
-    """G40: the progress timeout is 60 s."""
+    """The progress timeout is 60 s."""
     create_filled_guest(cluster, 12 * MIB)
     with start_command(cluster, f"volume export db {tmp_path}/db.raw") as export:
         wait_for_partial_images(tmp_path, 1)
@@ -208,7 +201,6 @@ def test_export_times_out_without_the_placement_service(cluster, tmp_path, capfd
 
 @pytest.mark.cluster(nodes=3)
 def test_transfer_attaches_nothing_without_a_quorum_for_the_detach(cluster, tmp_path):
-    """W66"""
     volume = create_filled_guest(cluster, MIB).volume
     volume.run("detach")
     cluster.kill("host1")
@@ -226,7 +218,6 @@ def test_transfer_attaches_nothing_without_a_quorum_for_the_detach(cluster, tmp_
 
 
 def test_export_whose_detach_fails_keeps_the_previous_file(cluster, suspending_target, capfd):
-    """W66"""
     Volume(cluster, "db", MIB)
     command = f"volume export db {suspending_target} --host host0 --overwrite"
     with start_command(cluster, command) as export:
@@ -239,7 +230,6 @@ def test_export_whose_detach_fails_keeps_the_previous_file(cluster, suspending_t
 
 
 def test_failed_restore_reports_its_remaining_attachment(cluster, verifying_image, capfd):
-    """W66"""
     Volume(cluster, "db", MIB)
     command = f"volume restore db {verifying_image} --host host0 --overwrite"
     with start_command(cluster, command) as restore:

@@ -16,7 +16,6 @@ def deployment():
 
 
 def test_join_etcd_refuses_credentials_that_precede_a_revocation(deployment):
-    """A7."""
     deployment.issue("host host3")
     earlier_credentials = deployment.issue("etcd")
     deployment.administrator.run("cluster revoke host3 --force")
@@ -34,7 +33,6 @@ def test_join_etcd_refuses_credentials_that_precede_a_revocation(deployment):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="two daemons on one machine need two users")
 def test_join_refuses_credentials_that_precede_a_rotation(deployment):
-    """G71."""
     earlier_credentials = deployment.issue("host host3")
     deployment.administrator.run("cluster rotate-authority prepare")
     deployment.install_credentials()
@@ -53,7 +51,6 @@ def test_join_refuses_credentials_that_precede_a_rotation(deployment):
 
 
 def test_install_refuses_an_export_that_trusts_the_retired_authority(deployment):
-    """A11."""
     for name in ("placement0", "host0", "host1", "host2"):
         deployment.kill(name)  # A daemon that has not reloaded ca.crt yet would prevent a step.
     for step in ("prepare", "switch --force"):

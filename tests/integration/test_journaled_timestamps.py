@@ -19,7 +19,6 @@ def count_written_bytes(pid, thread_name):
 
 
 def test_io_thread_submits_no_write_that_the_journal_can_block(host):  # noqa: F811
-    """G36."""
     host.start_guests(host.directory)
     pid = host.cluster.get_processes()["host0"]["pid"]
     initial_bytes = count_written_bytes(pid, "io0")

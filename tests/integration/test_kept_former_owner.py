@@ -90,7 +90,6 @@ def test_guest_that_ran_during_the_outage_does_not_take_the_volume_back(cluster)
 
 @pytest.mark.sanitized
 def test_restart_with_a_resumed_source_keeps_other_connections(cluster):
-    """G67"""
     other_handle = connect_nbd(Volume(cluster, "other", MIB).attach("host0"))
     clients = []
     for index in range(4):
@@ -136,7 +135,6 @@ def start_running_guest(cluster):
 
 
 def test_running_guests_requests_fail_after_a_fence_during_the_outage(cluster):
-    """G59"""
     volume, client = start_running_guest(cluster)
     cluster.kill("host0")
     client.start_write(0, bytes(BLOCK_BYTES))

@@ -165,7 +165,6 @@ def test_preparation_without_a_vm_does_not_receive_the_volumes(deployment, volum
 
 
 def test_domain_stays_recorded_if_its_migration_was_prepared_before_its_start(deployment, volumes):
-    """W40"""
     volumes[0].attach("host0")
     volumes[0].prepare_migration("host1")
     source = Domain(deployment, "host0").start()
@@ -178,7 +177,7 @@ def test_domain_stays_recorded_if_its_migration_was_prepared_before_its_start(de
 
 def test_domain_stays_recorded_if_its_migration_was_prepared_before_its_activation(deployment,
                                                                                    volumes):
-    """W40: unlike a domain's start, the operation `record` cancels no earlier preparation."""
+    """Unlike a domain's start, the operation `record` cancels no earlier preparation."""
     socket_path = volumes[0].attach("host0").partition("socket=")[2]
     volumes[0].prepare_migration("host1")
     source = Domain(deployment, "host0", ["data"])
@@ -219,7 +218,7 @@ def test_former_source_may_be_down_when_the_domain_stops(deployment, volumes, ha
     deployment.kill("host3")
     if has_written:
         destination.stop()
-    else:  # W10: the source may have resumed.
+    else:  # The source may have resumed.
         with pytest.raises(CommandError, match="host3, which does not answer"):
             destination.stop()
         assert get_hosts(volumes) == {("host0", None)}
@@ -229,7 +228,7 @@ def test_former_source_may_be_down_when_the_domain_stops(deployment, volumes, ha
 
 
 def test_forced_detach_lets_a_domain_start_while_its_former_source_is_down(deployment, volumes):
-    """W10: the pending release must not detach the running domain when the source returns."""
+    """The pending release must not detach the running domain when the source returns."""
     deployment.add_host("host3")
     source = Domain(deployment, "host3").start()
     destination = Domain(deployment, "host0").receive_migration()
@@ -396,7 +395,6 @@ def test_unprivileged_hook_opens_a_disk_only_to_the_process_of_its_domain(deploy
 
 
 def test_storage_migration_waits_for_the_takeover_that_moves_a_new_volume(deployment):
-    """W81"""
     for host in ("host3", "host4"):
         deployment.add_host(host)
     volume = Volume(deployment.administrator, "data", 4 * MIB)

@@ -23,7 +23,6 @@ def start_host(deployment, host):
 
 
 def test_return_migration_without_an_unplugged_disk_keeps_the_other_disk(deployment, volumes):
-    """W54"""
     deployment.add_host("host4")
     previous = Domain(deployment, "host4").start()
     current = Domain(deployment, "host0").receive_migration()
@@ -44,7 +43,6 @@ def test_return_migration_without_an_unplugged_disk_keeps_the_other_disk(deploym
 
 @pytest.mark.parametrize("is_daemon_down", [False, True])
 def test_abort_keeps_the_volume_of_a_migrated_domain(deployment, volumes, is_daemon_down):
-    """W55"""
     source = Domain(deployment, "host0").start()
     for operation in ("migrate", "prepare"):
         Domain(deployment, "host1").run_hook(operation, "--pid-directory", deployment.directory)
@@ -59,7 +57,6 @@ def test_abort_keeps_the_volume_of_a_migrated_domain(deployment, volumes, is_dae
 
 @pytest.mark.parametrize("process_name", ["placement0", "host0"])
 def test_failed_start_continues_the_pending_release(deployment, volumes, process_name):
-    """W56"""
     domain = Domain(deployment, "host0")
     domain.run_hook("prepare")
     deployment.kill(process_name)
@@ -78,7 +75,6 @@ def test_failed_start_continues_the_pending_release(deployment, volumes, process
 
 @pytest.mark.parametrize("start_domain", [Domain.start, Domain.receive_migration])
 def test_refused_start_continues_the_pending_release(deployment, volumes, start_domain):
-    """G83, G86"""
     source = Domain(deployment, "host0").start()
     destination = Domain(deployment, "host1").receive_migration()
     deployment.kill("placement0")
@@ -114,7 +110,6 @@ def test_start_of_another_domain_does_not_split_a_pending_release(deployment, vo
 
 
 def test_refused_migration_keeps_the_attachments_on_its_destination(deployment, volumes):
-    """W57"""
     Domain(deployment, "host0").start()
     uris = [volume.attach("host1", is_forced=True) for volume in volumes]
     handle = connect_nbd(uris[0])
@@ -127,7 +122,6 @@ def test_refused_migration_keeps_the_attachments_on_its_destination(deployment, 
 @pytest.mark.parametrize("pause_s", [0, 8])
 def test_refused_migration_with_an_expired_mark_keeps_a_connected_client(deployment, volumes,
                                                                          pause_s):
-    """W57"""
     Domain(deployment, "host0").start()
     handles = [connect_nbd(volume.attach("host1", is_forced=True)) for volume in volumes]
     domain = Domain(deployment, "host1")
@@ -147,7 +141,6 @@ def test_refused_migration_with_an_expired_mark_keeps_a_connected_client(deploym
 
 
 def test_pending_release_keeps_the_disk_of_a_restarted_source(deployment, volumes):
-    """W60"""
     deployment.add_host("host3")
     source = Domain(deployment, "host3")
     source.run_hook("prepare")
@@ -171,7 +164,6 @@ def test_pending_release_keeps_the_disk_of_a_restarted_source(deployment, volume
 
 @pytest.mark.parametrize("has_write", [False, True])
 def test_restore_fails_after_a_write_between_its_hooks(deployment, volumes, has_write):
-    """L37"""
     domain = Domain(deployment, "host0", ["data"]).start()
     domain.write_all()
     attachment_id = (domain.link_directory / "data/nbd").readlink().stem

@@ -49,7 +49,6 @@ def lock_pid_file(deployment):
 
 
 def test_record_names_a_domain_only_in_its_own_attachments(deployment, volumes):
-    """L4"""
     domain = Domain(deployment, "host0")
     for volume in volumes:  # The state that the hook of 0.3.0 leaves.
         directory = domain.link_directory / volume.name
@@ -70,7 +69,6 @@ def test_record_names_a_domain_only_in_its_own_attachments(deployment, volumes):
 
 
 def test_volumes_follow_the_domain_after_a_placement_outage(deployment, volumes):
-    """L14"""
     source, destination = migrate_without_placement(deployment)
     restart_placement(deployment)
     source.wait_for_release()
@@ -79,7 +77,6 @@ def test_volumes_follow_the_domain_after_a_placement_outage(deployment, volumes)
 
 
 def test_unfinished_migration_admits_no_second_instance(deployment, volumes):
-    """L14"""
     source, destination = migrate_without_placement(deployment)
     end_background_process(source)
     restart_placement(deployment)
@@ -92,7 +89,6 @@ def test_unfinished_migration_admits_no_second_instance(deployment, volumes):
 
 
 def test_domain_migrates_back_after_an_unfinished_migration(deployment, volumes):
-    """L14"""
     source, destination = migrate_without_placement(deployment)
     end_background_process(source)
     restart_placement(deployment)
@@ -104,7 +100,6 @@ def test_domain_migrates_back_after_an_unfinished_migration(deployment, volumes)
 
 
 def test_volume_returns_to_no_source_that_has_released_its_domain(deployment, volumes):
-    """W13"""
     source, destination = migrate_without_placement(deployment)
     end_background_process(source)
     restart_placement(deployment)
@@ -113,7 +108,6 @@ def test_volume_returns_to_no_source_that_has_released_its_domain(deployment, vo
 
 
 def test_volumes_move_to_a_running_domain_without_a_connection(deployment, volumes):
-    """W9"""
     source = Domain(deployment, "host0").start()
     for operation in ("migrate", "prepare"):
         Domain(deployment, "host1").run_hook(operation, "--pid-directory", deployment.directory)
@@ -123,7 +117,6 @@ def test_volumes_move_to_a_running_domain_without_a_connection(deployment, volum
 
 
 def test_unwritten_volume_returns_once_its_source_answers(deployment, volumes):
-    """W10"""
     deployment.add_host("host3")
     source = Domain(deployment, "host3")
     source.run_hook("prepare", "--pid-directory", deployment.directory)
@@ -143,7 +136,6 @@ def test_unwritten_volume_returns_once_its_source_answers(deployment, volumes):
 
 
 def test_stale_source_cannot_take_an_unwritten_volume_back(deployment, volumes):
-    """L39"""
     source = Domain(deployment, "host0").start()
     destination = Domain(deployment, "host1").receive_migration()
     destination.handles["data"].pwrite(BLOCK, 0)
@@ -156,7 +148,6 @@ def test_stale_source_cannot_take_an_unwritten_volume_back(deployment, volumes):
 
 
 def test_stop_during_an_outage_of_the_daemon_detaches_afterwards(deployment, volumes):
-    """W41"""
     domain = Domain(deployment, "host0")
     domain.run_hook("prepare")
     deployment.kill("host0")
@@ -168,7 +159,6 @@ def test_stop_during_an_outage_of_the_daemon_detaches_afterwards(deployment, vol
 
 
 def test_fenced_domain_leaves_a_later_attachment_on_its_host(deployment, volumes):
-    """W42"""
     domain = Domain(deployment, "host0").start()
     volumes[0].run("detach", "--force")
     handle = connect_nbd(volumes[0].attach("host0"))
@@ -177,7 +167,6 @@ def test_fenced_domain_leaves_a_later_attachment_on_its_host(deployment, volumes
 
 
 def test_commands_keep_the_preparation_of_a_migrating_domain(deployment, volumes):
-    """W39"""
     source = Domain(deployment, "host0").start()
     for operation in ("migrate", "prepare"):
         Domain(deployment, "host1").run_hook(operation, "--pid-directory", deployment.directory)
@@ -191,7 +180,6 @@ def test_commands_keep_the_preparation_of_a_migrating_domain(deployment, volumes
 
 
 def test_migration_back_to_an_unreachable_previous_host_keeps_its_attachments(deployment, volumes):
-    """W49"""
     deployment.add_host("host4")
     previous = Domain(deployment, "host4").start()
     current = Domain(deployment, "host0").receive_migration()
@@ -214,7 +202,7 @@ def test_migration_back_to_an_unreachable_previous_host_keeps_its_attachments(de
                          [(True, "cannot identify the domain's QEMU"), (False, "was fenced")])
 def test_unidentified_qemu_is_not_taken_for_a_plain_start(deployment, volumes, has_pid_file,
                                                           expected_error, monkeypatch):
-    """L70. The command line of the pid file's lock holder has no `-uuid`."""
+    """The command line of the pid file's lock holder has no `-uuid`."""
     (deployment.directory / "virsh").symlink_to("/bin/false")  # For the background process.
     monkeypatch.setenv("PATH", str(deployment.directory), prepend=":")
     Domain(deployment, "host0").start().stop()
@@ -232,7 +220,6 @@ def test_unidentified_qemu_is_not_taken_for_a_plain_start(deployment, volumes, h
 
 
 def test_stalled_destination_drops_the_first_write_of_an_exited_client(deployment, volumes):
-    """L64"""
     source = Domain(deployment, "host0").start()
     destination = Domain(deployment, "host1").receive_migration()
     deployment.pause("host1")

@@ -130,7 +130,6 @@ def test_destination_writes_no_volume_after_the_abort_of_one(deployment, volumes
 
 
 def test_second_migration_does_not_hide_the_end_of_the_first(deployment, source):
-    """L38"""
     destination = resume_both_instances(deployment, source)
     source.save_status("running", "migration canceled", "begin3", job_id=2)
     deployment.reload_host("host0")
@@ -146,7 +145,6 @@ def fill_file_system(directory):
 
 @pytest.mark.parametrize("pid_directory", ["size=4m", "nr_inodes=8"], indirect=True)
 def test_source_does_not_write_while_its_status_file_may_be_outdated(deployment, source):
-    """L38"""
     destination = start_migration(deployment, source)
     fill_file_system(source.pid_directory)
     with ThreadPoolExecutor() as executor:

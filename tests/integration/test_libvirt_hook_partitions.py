@@ -14,7 +14,6 @@ deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
 
 @pytest.mark.usefixtures("network_namespace")
 def test_second_migration_fails_before_its_handover_is_confirmed(deployment, volumes):
-    """W95"""
     firewall = Firewall(["etcd0", "host1"])
     for name, group_id in firewall.group_ids.items():
         deployment.restart(name, group_id)

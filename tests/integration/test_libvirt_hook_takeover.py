@@ -17,7 +17,6 @@ deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
 
 @pytest.mark.parametrize("operation", ["prepare", "release"])
 def test_hook_during_a_takeover_returns_the_volume_to_its_source(deployment, volumes, operation):
-    """W98"""
     source = Domain(deployment, "host0", ["data"]).start()
     source.write_all()
     destination = Domain(deployment, "host1", ["data"]).receive_migration()
@@ -51,7 +50,6 @@ def test_hook_during_a_takeover_returns_the_volume_to_its_source(deployment, vol
 
 
 def test_start_fails_if_its_host_becomes_the_owner_after_the_listing(deployment, volumes):
-    """W98"""
     deployment.add_host("host3")
     previous = Domain(deployment, "host3", ["data"]).start()
     source = Domain(deployment, "host0", ["data"]).receive_migration()

@@ -69,7 +69,6 @@ def create_proxied_client(cluster, client_directory, is_applied, on_loss):
     ids=["drain", "maintenance", "limit", "pause"])
 def test_command_is_not_resent_after_its_reply_is_lost(cluster, tmp_path, command, later_command,
                                                        is_applied):
-    """W44"""
     Volume(cluster, "db", MIB)
     with (create_proxied_client(cluster, tmp_path, lambda: is_applied(cluster),
                                 lambda: cluster.run(later_command)) as client,

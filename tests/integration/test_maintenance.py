@@ -192,7 +192,6 @@ def test_grants_keep_the_quorum_of_etcd_and_a_placement_instance():
 
 @pytest.mark.parametrize("outcome", ["source_exits", "destination_writes"])
 def test_grant_waits_while_a_source_can_resume(cluster, outcome):
-    """W17, W11."""
     guest = create_filled_guest(cluster)
     source_handle = guest.handle
     guest.connect(guest.volume.migrate(guest.volume.get_remote_hosts()[0]))
@@ -207,7 +206,6 @@ def test_grant_waits_while_a_source_can_resume(cluster, outcome):
 
 
 def test_removal_waits_while_a_source_can_resume(cluster):
-    """W17."""
     guest = create_filled_guest(cluster)
     source_handle = guest.handle
     guest.connect(guest.volume.migrate(guest.volume.get_remote_hosts()[0]))

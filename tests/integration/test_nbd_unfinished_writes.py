@@ -23,7 +23,7 @@ def send_requests(handle):
 
 @pytest.mark.cluster(nodes=3)
 def test_zeroing_does_not_pass_the_write_that_it_overwrites(cluster):
-    """L55: a planned restart would repeat the unfinished write."""
+    """A planned restart would repeat the unfinished write."""
     handle = connect_nbd(Volume(cluster, "db", 32 * MIB).attach("host0"))
     completions = []
     cluster.run("dev pause host2")
@@ -63,7 +63,7 @@ def test_reload_keeps_a_zeroing_inside_a_write_that_waits_for_space(cluster):
 
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_unanswered_write_takes_effect_after_a_crash_only_if_the_client_resends_it(cluster):
-    """L55: NBD cannot distinguish a resent write from a new one."""
+    """NBD cannot distinguish a resent write from a new one."""
     other_guest, volume, _writer, _ = zero_inside_a_write_that_waits_for_space(cluster)
     cluster.kill("host0")
     cluster.restart("host0")
@@ -101,7 +101,6 @@ def read_overwritten_sector_after_reload(cluster):
 
 @pytest.mark.cluster(nodes=3)
 def test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget(cluster):
-    """L65"""
     assert read_overwritten_sector_after_reload(cluster) == b"z" * 512
 
 
@@ -111,7 +110,7 @@ def encode_request(command, offset, length):
 
 @pytest.mark.cluster(nodes=3)
 def test_reload_repeats_a_write_behind_unread_replies(cluster):
-    """L65: the headers of the replies exceed the connection's limit."""
+    """The headers of the replies exceed the connection's limit."""
     uri = Volume(cluster, "db", 2 * MIB).attach("host0")
     observer, handle = connect_nbd(uri), NbdHandle()
     observer.pwrite(b"y" * BLOCK_BYTES, MIB)
@@ -133,7 +132,6 @@ def test_reload_repeats_a_write_behind_unread_replies(cluster):
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 @pytest.mark.parametrize("awaits_reply", [True, False])
 def test_write_waits_for_space_after_disc_until_the_connection_closes(cluster, awaits_reply):
-    """W70"""
     other_guest = create_filled_guest(cluster, 32 * MIB, "other")
     guest = Guest(Volume(cluster, "db", 128 * MIB))
     _, cookie = write_until_stalled(guest)

@@ -75,7 +75,7 @@ def wait_for_condition(cluster, text):
 
 @pytest.mark.cluster(nodes=6)
 def test_returning_hosts_keep_the_only_copies(cluster):
-    """L6: two members that never created their replicas are no proof of a deletion."""
+    """Two members that never created their replicas are no proof of a deletion."""
     volume = Volume(cluster, "db", 4 * MIB)
     (unlisted_host,) = set(cluster.get_host_names()) - set(list_member_hosts(volume))
     cluster.run(f"host drain {unlisted_host}")  # Otherwise the kills could add a spare there.
@@ -100,7 +100,7 @@ def test_returning_hosts_keep_the_only_copies(cluster):
 
 @pytest.mark.cluster(nodes=7)
 def test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume(cluster):
-    """L66: the outdated member's own marker would count as proof for the current members."""
+    """The outdated member's own marker would count as proof for the current members."""
     guest = create_filled_guest(cluster, MIB)
     volume = guest.volume
     volume.run("detach")
@@ -127,7 +127,7 @@ def test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume(clust
 
 @pytest.mark.cluster(nodes=6)
 def test_outdated_detached_record_does_not_outrank_the_current_one(cluster, tmp_path):
-    """L5: the backup lacks an epoch and a member."""
+    """The backup lacks an epoch and a member."""
     guest = create_filled_guest(cluster, 4 * MIB)
     volume = guest.volume
     volume.run("detach")
@@ -179,7 +179,6 @@ def outdated_guest(cluster, request):
 
 @pytest.mark.cluster(nodes=6)
 def test_unproven_volume_waits_for_the_absent_hosts(cluster, outdated_guest):
-    """L7."""
     guest, volume = outdated_guest, outdated_guest.volume
     with pytest.raises(CommandError, match="unproven: stores on host0, .* may hold later writes"):
         volume.attach(guest.remaining_host, is_forced=True)
@@ -195,7 +194,7 @@ def test_unproven_volume_waits_for_the_absent_hosts(cluster, outdated_guest):
 
 @pytest.mark.parametrize("file_name", ["map", "log"])
 def test_host_whose_store_does_not_open_is_unsurveyed(cluster, file_name):
-    """L44: `map` is absent, or `log` is unreadable, at a start on frozen metadata."""
+    """`map` is absent, or `log` is unreadable, at a start on frozen metadata."""
     host = create_filled_guest(cluster, 4 * MIB).volume.get_remote_hosts()[0]
     cluster.kill(host)
     path = cluster.directory / "data" / host / file_name
@@ -235,7 +234,6 @@ def test_unproven_volume_is_salvaged_and_deleted(cluster, outdated_guest, tmp_pa
 
 @pytest.mark.cluster(nodes=4)
 def test_fenced_owner_stays_fenced_if_the_hosts_of_the_takeover_are_lost(cluster):
-    """L28."""
     guest = create_filled_guest(cluster, 4 * MIB)
     lost_hosts = [list_member_hosts(guest.volume, role)[-1] for role in ("full", "spare")]
     other_hosts = sorted(set(cluster.get_host_names()) - set(lost_hosts))
@@ -285,7 +283,6 @@ def test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachmen
 
 @pytest.mark.cluster(nodes=6)
 def test_guest_survives_a_recovery_that_omits_its_volume(cluster):
-    """N6."""
     guest = create_filled_guest(cluster, 4 * MIB)
     absent_hosts = list_member_hosts(guest.volume)
     replace_etcd(cluster)
@@ -332,7 +329,6 @@ def wait_for_store_failure(cluster, host, expected_text):
 
 @pytest.mark.cluster(nodes=3)
 def test_rolled_back_store_is_unsurveyed(cluster):
-    """L49."""
     roll_back_store(cluster)
     report = cluster.run("metadata recover --dry-run --lost host0,host2")
     assert report["unsurveyed_hosts"] == ["host0", "host1", "host2"]
@@ -356,7 +352,6 @@ def test_suggested_command_readmits_a_rolled_back_store(cluster):
 
 @pytest.mark.cluster(nodes=3)
 def test_detected_rollback_outlasts_a_restart_without_etcd(cluster):
-    """L49."""
     roll_back_store_and_replace_etcd(cluster)
     with ThreadPoolExecutor() as executor:
         restart = executor.submit(cluster.restart, "host1")
@@ -369,7 +364,6 @@ def test_detected_rollback_outlasts_a_restart_without_etcd(cluster):
 
 @pytest.mark.cluster(nodes=3)
 def test_rolled_back_store_is_formatted_after_a_recovery(cluster):
-    """G84."""
     guest = roll_back_store_and_replace_etcd(cluster)
     recover_metadata(cluster, started_hosts=cluster.get_host_names())
     # It may have lost the only seal of a takeover.
@@ -384,7 +378,6 @@ def test_rolled_back_store_is_formatted_after_a_recovery(cluster):
 @pytest.mark.parametrize("fault", [pytest.param("kill", marks=pytest.mark.cluster(nodes=6)),
                                    pytest.param("pause", marks=pytest.mark.cluster(nodes=8))])
 def test_rolled_back_store_is_kept_if_a_recovery_without_it_repeats_the_generation(cluster, fault):
-    """G84."""
     guest = roll_back_store_and_replace_etcd(cluster)
     hosts = set(cluster.get_host_names())
     first_report = recover_metadata(cluster, hosts - {"host1"}, ["host1"])
@@ -412,7 +405,6 @@ def test_rolled_back_store_is_kept_if_a_recovery_without_it_repeats_the_generati
 
 @pytest.mark.cluster(nodes=6)
 def test_fence_fails_for_a_host_that_may_serve_omitted_volumes(cluster, outdated_guest):
-    """W52."""
     host = outdated_guest.absent_hosts[0]
     with pytest.raises(CommandError, match="may not be fenced: .* 'db' is unproven"):
         cluster.run(f"host fence {outdated_guest.remaining_host} --force")
@@ -445,7 +437,6 @@ def test_volume_list_is_current_when_the_recovery_returns(cluster):
 
 
 def test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume(cluster):
-    """W52."""
     owner_host = "host0"
     create_guest_of_omitted_volume(cluster, owner_host)
     with pytest.raises(CommandError, match="volumes that etcd does not list"):
@@ -459,7 +450,7 @@ def test_fence_fails_for_a_surveyed_host_that_serves_an_omitted_volume(cluster):
 
 @pytest.mark.cluster(nodes=4)
 def test_host_list_of_an_empty_etcd_shows_no_removal(cluster, tmp_path):
-    """L56: host3 registers in the empty etcd, and host2 reads that list."""
+    """host3 registers in the empty etcd, and host2 reads that list."""
     create_filled_guest(cluster, MIB)
     cluster.restart("host2")
     cluster.run(f"metadata backup {tmp_path}/backup")
@@ -486,7 +477,6 @@ def stop_two_members_and_wipe_another_host(cluster):
 
 
 def test_replaced_store_proves_nothing_without_a_backup(cluster):
-    """L57."""
     lost_hosts, wiped_host = stop_two_members_and_wipe_another_host(cluster)
     replace_etcd(cluster)
     wait_until_frozen(cluster, min(set(cluster.get_host_names()) - {wiped_host, *lost_hosts}))
@@ -498,7 +488,6 @@ def test_replaced_store_proves_nothing_without_a_backup(cluster):
 @pytest.mark.cluster(nodes=3)
 @pytest.mark.parametrize("signal_name", ["SIGHUP", "SIGINT", "SIGTERM"])
 def test_recovery_outlasts_its_terminal(cluster, signal_name):
-    """N7."""
     guest = create_filled_guest(cluster, MIB)
     with start_recovery(cluster) as process:
         assert any(b"sealing" in line for line in process.stderr)
@@ -524,7 +513,7 @@ def test_placement_service_repeats_a_killed_recovery(cluster):
 
 @pytest.mark.cluster(nodes=4)
 def test_host_returns_with_the_only_copy_of_the_cluster_id(cluster, tmp_path):
-    """G42: the other hosts have the labels of release 0.4.0."""
+    """The other hosts have the labels of release 0.4.0."""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.run("detach")
     host, *other_hosts = cluster.get_host_names()
@@ -544,7 +533,7 @@ def test_host_returns_with_the_only_copy_of_the_cluster_id(cluster, tmp_path):
 
 @pytest.mark.cluster(nodes=6)
 def test_unlisted_store_returns_with_the_only_copy_of_the_cluster_id(cluster):
-    """G42: no volume lists the store, and the other hosts have the labels of release 0.4.0."""
+    """No volume lists the store, and the other hosts have the labels of release 0.4.0."""
     volume = create_filled_guest(cluster, MIB).volume
     volume.run("detach")
     (host,) = set(cluster.get_host_names()) - set(list_member_hosts(volume))
@@ -603,7 +592,6 @@ def test_outdated_record_is_unproven_if_nobody_names_the_later_members(cluster, 
 
 @pytest.mark.cluster(nodes=6)
 def test_recovery_with_an_intact_etcd_accepts_a_volume_with_three_online_copies(cluster):
-    """G43."""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     lost_hosts = guest.volume.get_hosts_without_copy()

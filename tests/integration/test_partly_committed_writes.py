@@ -1,4 +1,4 @@
-"""L55: a restarted daemon repeats only the uncommitted blocks of an unanswered write."""
+"""A restarted daemon repeats only the uncommitted blocks of an unanswered write."""
 
 import pytest
 

@@ -103,7 +103,6 @@ def test_dry_run_and_bad_input_patch_nothing(cluster):
 
 
 def test_hook_must_be_a_single_command(cluster):
-    """W76"""
     hook = create_hook(cluster, "true")
     for command in (f"true && {hook}", f"{hook} | cat", f"{hook};", f"{hook} &", f"{hook} # patch",
                     f"true\n{hook}", f'"{hook}', f"{hook} >", f"{hook} 2>", f"{hook} <",
@@ -116,14 +115,12 @@ def test_hook_must_be_a_single_command(cluster):
 
 
 def test_hook_may_force_a_redirection(cluster, tmp_path):
-    """W76"""
     hook = create_hook(cluster, "echo $1; echo $2 >&2")
     cluster.run(f"host patch host1 --hook '{hook} >|{tmp_path}/$2.log'")
     assert (tmp_path / "host1.log").read_text() == "patch\nhost1\n"
 
 
 def test_hook_that_expands_to_no_command_fails(cluster, tmp_path, monkeypatch):
-    """W76"""
     (tmp_path / "patch").symlink_to("/bin/true")
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
     with pytest.raises(CommandError, match="status 127"):
@@ -131,7 +128,6 @@ def test_hook_that_expands_to_no_command_fails(cluster, tmp_path, monkeypatch):
 
 
 def test_state_file_may_be_in_the_working_directory(cluster, tmp_path):
-    """G65"""
     with start_cycle(cluster, "host1 --state cycle.json", "test -s cycle.json",
                      cwd=tmp_path) as cycle:
         assert cycle.wait() == 0
@@ -176,7 +172,7 @@ def test_resumption_after_a_crash_moves_the_vms_back(cluster):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_no_command_of_a_hook_outlives_the_cycle(cluster, signal_number):
-    """W18. timeout(1) moves its command to another process group."""
+    """timeout(1) moves its command to another process group."""
     pid_path = cluster.directory / "pid"
     cycle = start_cycle(
         cluster, "host1", f"timeout 300 sh -c 'echo $$ > {pid_path}; exec sleep 300'; true",
@@ -190,7 +186,6 @@ def test_no_command_of_a_hook_outlives_the_cycle(cluster, signal_number):
 
 @pytest.mark.parametrize("options", ["", "--drain"])
 def test_vm_that_starts_after_the_plan_is_migrated(cluster, options):
-    """G37."""
     for name in ("db", "late"):
         cluster.run(f"volume create {name} --size 4MiB --host host1")
     cluster.run("volume attach db --host host1")
@@ -203,7 +198,7 @@ def test_vm_that_starts_after_the_plan_is_migrated(cluster, options):
 
 
 def test_resumption_starts_with_the_host_that_has_a_grant(cluster):
-    """G35. A volume that is created after the plan makes the batch's hosts block each other."""
+    """A volume that is created after the plan makes the batch's hosts block each other."""
     cluster.run("host drain host2")
     cluster.run("volume create db --size 4MiB --host host1")
     cluster.run("host undrain host2")
@@ -224,7 +219,6 @@ def test_resumption_starts_with_the_host_that_has_a_grant(cluster):
 
 
 def test_second_cycle_waits_for_the_host_of_another(cluster):
-    """W19."""
     with pytest.raises(CommandError, match="host1 failed"):
         run_cycle(cluster, "host1", "false")
     other_state = f"--state {cluster.directory}/other.json"
@@ -237,7 +231,7 @@ def test_second_cycle_waits_for_the_host_of_another(cluster):
 
 
 def test_second_cycle_waits_until_the_vms_of_another_have_returned(cluster):
-    """W19. The second cycle starts inside the first one's return migration."""
+    """The second cycle starts inside the first one's return migration."""
     cluster.run("volume create db --size 4MiB --host host1")
     cluster.run("volume attach db --host host1")
     other_state = f"--state {cluster.directory}/other.json"
@@ -252,7 +246,6 @@ def test_second_cycle_waits_until_the_vms_of_another_have_returned(cluster):
 
 @pytest.mark.parametrize("is_return", [False, True])
 def test_cycle_continues_if_a_destination_enters_maintenance(cluster, is_return):
-    """W19."""
     cluster.run("volume create db --size 4MiB --host host1")
     cluster.run("volume attach db --host host1")
     # This guest keeps the destination's request from becoming a grant, which would block host1.
@@ -270,7 +263,6 @@ def test_cycle_continues_if_a_destination_enters_maintenance(cluster, is_return)
 
 
 def test_cycle_keeps_the_grant_and_the_drain_of_an_operator(cluster):
-    """W19."""
     cluster.run("volume create db --size 4MiB --host host1")
     cluster.run("volume attach db --host host1")
     run_cycle(cluster, "host2 --drain", "remora host drain host2")

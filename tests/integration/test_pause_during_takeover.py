@@ -5,7 +5,6 @@ from tests.support.volume import Volume
 
 
 def test_guest_that_was_paused_during_a_reload_resumes_after_a_failed_migration(cluster):
-    """W53"""
     volume = Volume(cluster, "db", MIB)
     source = VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"])
     source.start_ring()

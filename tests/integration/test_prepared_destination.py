@@ -18,13 +18,11 @@ def outdated_destination(cluster, firewall):
 
 
 def test_switchover_brings_the_size_that_the_destination_has_missed(outdated_destination):
-    """W37"""
     connect_nbd(outdated_destination["nbd_uri"]).pwrite(bytes(BLOCK_BYTES), 0)
     assert connect_nbd(outdated_destination["nbd_uri"]).get_size() == 2 * MIB
 
 
 def test_request_during_the_switchover_may_use_the_new_size(cluster, outdated_destination):
-    """W37"""
     client = VhostUserClient(outdated_destination["vhost_user_socket"])
     client.start_write(MIB, bytes(BLOCK_BYTES))
     cluster.run("dev pause host0")
@@ -34,7 +32,6 @@ def test_request_during_the_switchover_may_use_the_new_size(cluster, outdated_de
 
 
 def test_migration_after_an_abandoned_preparation_needs_no_etcd(cluster):
-    """P4"""
     guest = create_filled_guest(cluster, MIB)
     first_host, second_host = guest.volume.get_remote_hosts()
     guest.volume.prepare_migration(first_host)

@@ -13,7 +13,7 @@ from tests.support.waiting import wait_until
 
 @pytest.mark.cluster(nodes=3)
 def test_read_waits_for_readmitted_stores_that_are_offline(cluster):
-    """W51: the owner still counted them as lost, and failed the read."""
+    """The owner must not count them as lost, which would fail the read."""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     directories = {host: cluster.get_data_directory(host) for host in ("host1", "host2")}

@@ -247,7 +247,7 @@ def recover_with_returning_hosts(cluster, hosts):
 
 @pytest.mark.cluster(nodes=7)
 def test_rolled_back_data_directory_of_etcd_keeps_a_former_owner_fenced(cluster, tmp_path):
-    """L19: the fenced owner has etcd, a spare, and two free hosts."""
+    """The fenced owner has etcd, a spare, and two free hosts."""
     guest = create_filled_guest(cluster, 4 * MIB)
     fenced_handle, fenced_uri = guest.handle, guest.uri
     new_hosts = get_takeover_quorum(guest.volume)
@@ -280,7 +280,7 @@ def test_owner_serves_after_a_restart_of_etcd_with_two_members_lost(cluster):
 
 @pytest.mark.cluster(nodes=7)
 def test_restored_snapshot_freezes_hosts_that_know_nothing_newer(cluster, tmp_path):
-    """L19: the fenced owner would otherwise get a lease from etcd."""
+    """The fenced owner would otherwise get a lease from etcd."""
     guest = create_filled_guest(cluster, 4 * MIB)
     fenced_handle, fenced_uri = guest.handle, guest.uri
     new_hosts = get_takeover_quorum(guest.volume)
@@ -311,7 +311,6 @@ def test_backup_of_an_older_etcd_does_not_replace_a_newer_one(cluster, tmp_path)
 
 
 def test_device_that_cannot_be_sealed_fails_the_recovery_before_the_seal(cluster):
-    """G20."""
     enable_disk_faults(cluster)
     guest = create_filled_guest(cluster, 4 * MIB)
     host = guest.volume.get_hosts_without_copy()[0]
@@ -328,7 +327,7 @@ def test_device_that_cannot_be_sealed_fails_the_recovery_before_the_seal(cluster
 
 @pytest.mark.cluster(nodes=3)
 def test_restored_snapshot_without_a_raft_index_is_frozen(cluster, tmp_path):
-    """L19: release 0.4.0 does not write that key. The placement service knows nothing newer."""
+    """Release 0.4.0 does not write that key. The placement service knows nothing newer."""
     guest = create_filled_guest(cluster, MIB)
     hosts = cluster.get_host_names()
     cluster.kill("placement", *hosts)

@@ -1,4 +1,4 @@
-"""G79: a daemon is reloaded while a recovery has omitted a volume that it serves."""
+"""A daemon is reloaded while a recovery has omitted a volume that it serves."""
 
 import os
 import signal

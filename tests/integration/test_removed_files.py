@@ -15,7 +15,6 @@ pytestmark = pytest.mark.sanitized
 
 
 def test_idle_store_with_a_deleted_log_is_replaced(cluster):
-    """L32."""
     guest = create_filled_guest(cluster, MIB)
     host = guest.volume.get_remote_hosts()[0]
     (cluster.get_data_directory(host) / "log").unlink()
@@ -26,7 +25,7 @@ def test_idle_store_with_a_deleted_log_is_replaced(cluster):
 
 @pytest.mark.cluster(nodes=3)
 def test_store_with_a_deleted_map_acknowledges_no_write(cluster):
-    """L47: the write needs a third copy, which only a newly formatted store can hold."""
+    """The write needs a third copy, which only a newly formatted store can hold."""
     guest = create_filled_guest(cluster, MIB)
     # The store may create or delete a file concurrently.
     shutil.rmtree(cluster.get_data_directory("host1") / "map", ignore_errors=True)
@@ -39,7 +38,6 @@ def test_store_with_a_deleted_map_acknowledges_no_write(cluster):
 @requires_root
 @pytest.mark.cluster(nodes=4)
 def test_store_that_is_unmounted_lazily_is_neither_lost_nor_recreated(cluster, tmp_path):
-    """W28."""
     directory = cluster.get_data_directory("host1")
     run_or_skip("mount", "--types", "tmpfs", "tmpfs", tmp_path)
     try:

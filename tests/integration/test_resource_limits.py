@@ -21,7 +21,6 @@ requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="a change of user r
 
 
 def test_http_clients_occupy_few_descriptors(cluster):
-    """A6."""
     host = cluster.get_processes()["host0"]
     ip, port = host["http_address"].rsplit(":", 1)
     initial_count = len(os.listdir(f"/proc/{host['pid']}/fd"))
@@ -36,7 +35,7 @@ def test_http_clients_occupy_few_descriptors(cluster):
 
 @pytest.mark.cluster(nodes=4, capacity="128MiB")
 def test_store_outlasts_the_descriptor_limit(cluster):
-    """A6. The writes need a checkpoint, which creates a table file."""
+    """The writes need a checkpoint, which creates a table file."""
     guest = create_filled_guest(cluster)
     pid = cluster.get_processes()["host0"]["pid"]
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
@@ -70,7 +69,6 @@ def limit_threads(pid):
 
 @requires_root
 def test_daemon_outlasts_the_thread_limit():
-    """G29."""
     with run_cluster("--nodes 4 --capacity 128MiB", user=UNPRIVILEGED_USER) as cluster:
         guest = create_filled_guest(cluster)
         with limit_threads(cluster.get_processes()["host0"]["pid"]):
@@ -85,7 +83,7 @@ def test_daemon_outlasts_the_thread_limit():
 
 @requires_root
 def test_reload_outlasts_the_thread_limit():
-    """G29. The limit rises in small steps, so that most of the start's thread creations fail."""
+    """The limit rises in small steps, so that most of the start's thread creations fail."""
     with run_cluster("--nodes 3", user=UNPRIVILEGED_USER) as cluster:
         guest = create_filled_guest(cluster, MIB)
         pid = cluster.get_processes()["host0"]["pid"]

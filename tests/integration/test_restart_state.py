@@ -17,7 +17,6 @@ pytestmark = [pytest.mark.sanitized, pytest.mark.cluster(nodes=4)]
 
 
 def test_nbd_handshake_continues(cluster):
-    """G32."""
     guest = create_filled_guest(cluster, MIB)
     guest.handle = NbdHandle()
     guest.handle.set_opt_mode(True)
@@ -30,7 +29,6 @@ def test_nbd_handshake_continues(cluster):
 
 @pytest.mark.cluster(nodes=3)
 def test_nbd_requests_before_a_disconnect_command_are_answered(cluster):
-    """G32."""
     guest = create_filled_guest(cluster, MIB)
     cluster.run("dev pause host1")
     cookies = [guest.start_write(index * BLOCK_BYTES, BLOCK_BYTES) for index in range(8)]
@@ -59,7 +57,6 @@ def migrate_vhost_user_guest(cluster):
 
 
 def test_resumed_source_gets_no_volume_from_a_paused_guest(cluster):
-    """L40."""
     volume, source, destination = migrate_vhost_user_guest(cluster)
     destination.stop_ring()
     for _ in range(2):
@@ -74,7 +71,6 @@ def test_resumed_source_gets_no_volume_from_a_paused_guest(cluster):
 
 @pytest.mark.parametrize("has_abort_command", [True, False])
 def test_guest_resumes_on_the_source(cluster, has_abort_command):
-    """G38."""
     volume, source, destination = migrate_vhost_user_guest(cluster)
     for _ in range(2):
         cluster.reload("host0")
@@ -87,7 +83,6 @@ def test_guest_resumes_on_the_source(cluster, has_abort_command):
 
 
 def test_former_owner_stays_connected_and_fenced(cluster):
-    """G38."""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.attach("host1", is_forced=True)
     cluster.reload("host0")
@@ -96,7 +91,6 @@ def test_former_owner_stays_connected_and_fenced(cluster):
 
 
 def test_unrecorded_successor_waits_for_etcd(cluster):
-    """G30."""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     cluster.kill("etcd")
@@ -116,7 +110,6 @@ def test_unrecorded_successor_waits_for_etcd(cluster):
 
 
 def test_creation_of_a_socket_is_retried(cluster):
-    """G33."""
     guest = create_filled_guest(cluster, MIB)
     path = Path(guest.volume.run("attach", "--host host0")["vhost_user_socket"])
     path.unlink()

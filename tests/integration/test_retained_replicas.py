@@ -81,7 +81,7 @@ def test_removal_that_etcd_applies_late_keeps_the_last_two_copies(cluster, firew
     # No store has space for a second copy.
     pytest.param(56, marks=pytest.mark.cluster(nodes=7, copy_rate="8MiB", capacity="128MiB"))])
 def test_late_tombstone_keeps_the_last_two_copies(cluster, firewall, tmp_path, size_mib):
-    """L46. A host cannot distinguish a late delivery from a removal that etcd applies late."""
+    """A host cannot distinguish a late delivery from a removal that etcd applies late."""
     guest = create_filled_guest(cluster, size_mib * MIB)
     volume = guest.volume
     drained_host = volume.get_remote_hosts()[0]

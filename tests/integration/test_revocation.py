@@ -166,7 +166,7 @@ def test_authority_is_rotated_under_load(deployment):
 
 
 def test_revocation_fails_until_every_etcd_member_refuses_the_certificate():
-    """A7: a member that is silent or stopped proves nothing."""
+    """A member that is silent or stopped proves nothing."""
     with create_deployment() as deployment:
         start_cluster(deployment, etcd_count=3)
         administrator = deployment.administrator
@@ -204,7 +204,7 @@ def is_connection_served(connection):
 
 
 def test_completed_revocation_has_closed_the_open_connections_to_etcd(deployment):
-    """A7: etcd reads its CRL only for a new connection."""
+    """etcd reads its CRL only for a new connection."""
     certificates = deployment.issue("host host3") / "certificates"
     config = tomllib.loads((deployment.administrator.directory / "cluster.toml").read_text())
     connection = connect_to_etcd(config["etcd_endpoints"][0], certificates / "ca.crt",
@@ -220,7 +220,6 @@ def test_completed_revocation_has_closed_the_open_connections_to_etcd(deployment
 
 
 def test_revoked_key_is_not_installed(deployment):
-    """W77"""
     client = Cluster(deployment.issue("client alice --role read-only"))
     earlier_export = deployment.export("alice")
     deployment.administrator.run("cluster renew alice")
@@ -233,7 +232,6 @@ def test_revoked_key_is_not_installed(deployment):
 
 
 def test_earlier_export_does_not_undo_a_revocation_in_etcd(deployment):
-    """A7."""
     deployment.issue("host host3")
     earlier_export = deployment.export("etcd")
     deployment.administrator.run("cluster revoke host3 --force")
@@ -245,7 +243,6 @@ def test_earlier_export_does_not_undo_a_revocation_in_etcd(deployment):
 
 
 def test_revoked_certificate_of_etcd_is_refused(deployment):
-    """N47."""
     administrator = deployment.administrator
     administrator.run("cluster renew etcd")
     with pytest.raises(CommandError, match="still presents a superseded certificate"):
@@ -269,7 +266,7 @@ def revoke_running_placement_service(deployment):
 
 
 def test_commands_refuse_a_revoked_server_certificate(deployment):
-    """N47: also after the installation of an export that precedes the revocation."""
+    """Also after the installation of an export that precedes the revocation."""
     client = Cluster(deployment.issue("client alice --role read-only"))
     earlier_export = deployment.export("alice")
     revoke_running_placement_service(deployment)
@@ -282,7 +279,7 @@ def test_commands_refuse_a_revoked_server_certificate(deployment):
 
 
 def test_revoked_server_executes_no_command_of_a_client_without_an_update(deployment):
-    """N47: the client still accepts the server, but etcd and the hosts do not."""
+    """The client still accepts the server, but etcd and the hosts do not."""
     client = Cluster(deployment.issue("client alice --role administrator"))
     revoke_running_placement_service(deployment)
     update_etcd(deployment)
@@ -295,7 +292,7 @@ def test_revoked_server_executes_no_command_of_a_client_without_an_update(deploy
 
 
 def test_revocation_is_incomplete_while_a_daemon_has_not_loaded_it(network_namespace, deployment):
-    """A7: the host accepts the key for as long as it is cut off from etcd."""
+    """The host accepts the key for as long as it is cut off from etcd."""
     administrator = deployment.administrator
     deployment.issue("client alice --role administrator")
     group_id = 61000
@@ -315,7 +312,7 @@ def test_revocation_is_incomplete_while_a_daemon_has_not_loaded_it(network_names
 
 
 def test_unreachable_running_host_prevents_revocation_and_rotation(network_namespace, deployment):
-    """G18: only a host that the placement service cannot reach either is skipped."""
+    """Only a host that the placement service cannot reach either is skipped."""
     administrator = deployment.administrator
     administrator.run("cluster renew host0")
     administrator.run("cluster rotate-authority prepare")

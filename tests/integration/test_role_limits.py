@@ -57,7 +57,7 @@ def test_volume_manager_changes_volumes_but_not_hosts(deployment, tmp_path):
 
 
 def test_domain_uuid_is_hidden_from_http_and_read_only_clients(deployment):
-    """A1: the UUID is the permission to take the domain's volumes."""
+    """The UUID is the permission to take the domain's volumes."""
     Volume(deployment.administrator, "db", MIB)
     Domain(deployment, "host0", ["db"]).start()
     for client in (deployment.administrator, deployment.get_machine("host0")):
@@ -72,7 +72,7 @@ def test_domain_uuid_is_hidden_from_http_and_read_only_clients(deployment):
 
 
 def test_former_owner_aborts_only_once_the_destination_has_no_client(deployment):
-    """A3: a switchover stays abortable until the destination writes."""
+    """A switchover stays abortable until the destination writes."""
     guest = create_filled_guest(deployment.administrator, MIB)
     source = deployment.get_machine("host0")
     destination = connect_nbd(guest.volume.migrate("host1"))
@@ -85,7 +85,7 @@ def test_former_owner_aborts_only_once_the_destination_has_no_client(deployment)
 
 
 def test_former_owner_cannot_abort_the_migrations_of_a_domain_that_left(deployment):
-    """A3: neither the completed migration, nor a later one between other hosts."""
+    """Neither the completed migration, nor a later one between other hosts."""
     volume = Volume(deployment.administrator, "db", MIB)
     source = Domain(deployment, "host0", ["db"]).start()
     destination = Domain(deployment, "host1", ["db"]).receive_migration()
@@ -102,7 +102,7 @@ def test_former_owner_cannot_abort_the_migrations_of_a_domain_that_left(deployme
 
 
 def test_fence_and_patch_need_the_administrator_role(deployment, tmp_path):
-    """A8: both are refused before their first effect."""
+    """Both are refused before their first effect."""
     deployment.add_host("host3")
     guest = create_filled_guest(deployment.administrator, MIB)
     with pytest.raises(CommandError, match="role hypervisor"):
@@ -117,7 +117,7 @@ def test_fence_and_patch_need_the_administrator_role(deployment, tmp_path):
 
 @requires_root
 def test_hook_drops_root_with_an_invalid_configuration(deployment):
-    """A9: the owner of the hook's files shows its user."""
+    """The owner of the hook's files shows its user."""
     directory = deployment.get_machine("host0").directory
     for path in (deployment.directory, directory.parent):
         path.chmod(0o755)

@@ -12,7 +12,7 @@ from tests.support.waiting import TIMEOUT_S, wait_until
 
 
 def run_failing_salvage(volume, options, expected_error="may lack acknowledged writes"):
-    """Returns stdout. N8: an incomplete salvage prints its report, and exits with 1."""
+    """Returns stdout. An incomplete salvage prints its report, and exits with 1."""
     result = subprocess.run(
         [BUILD_DIRECTORY / "remora", "volume", "salvage", volume.name, *options.split(),
          "--cluster", volume.cluster.directory], capture_output=True, text=True, timeout=TIMEOUT_S)
@@ -175,7 +175,6 @@ def test_salvage_permits_no_deletion_after_the_hosts_have_returned(cluster, tmp_
 
 @pytest.mark.cluster(nodes=3)
 def test_volume_is_salvaged_after_the_loss_of_both_hosts_of_a_migration(cluster, tmp_path):
-    """G46."""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.run("prepare-migration", "--to host1")
     kill_hosts(cluster, "host0", "host1")
@@ -204,7 +203,6 @@ def test_volume_is_salvaged_if_only_its_owner_survives(cluster, tmp_path):
 
 
 def test_salvage_of_an_unfinished_restore_is_incomplete(cluster, tmp_path):
-    """W97."""
     guest = create_filled_guest(cluster, 32 * MIB)
     guest.volume.run("export", f"{tmp_path}/db.qcow2")
     guest.volume.run("detach")

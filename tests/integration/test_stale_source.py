@@ -1,4 +1,4 @@
-"""L39: once a domain has written on its destination, its source can write to no volume."""
+"""Once a domain has written on its destination, its source can write to no volume."""
 
 import nbd
 import pytest

@@ -13,7 +13,7 @@ from tests.support.waiting import wait_until
 
 
 def test_metrics_are_served_once_the_port_is_free(cluster):
-    """G47 a daemon whose HTTP port is briefly in use at its start never serves metrics."""
+    """Another process has the HTTP port when the daemon starts."""
     address = cluster.get_processes()["host0"]["http_address"]
     ip, port = address.rsplit(":", 1)
     cluster.kill("host0")
@@ -30,7 +30,7 @@ def test_metrics_are_served_once_the_port_is_free(cluster):
 
 @pytest.mark.cluster(nodes=4)
 def test_start_removes_the_sockets_of_an_ended_attachment(cluster):
-    """G48 socket files of attachments that end while the daemon is down accumulate."""
+    """The attachment ends while the daemon is down."""
     volume = Volume(cluster, "db", MIB)
     socket_directory = Path(volume.run("attach", "--host host0")["vhost_user_socket"]).parent
     cluster.kill("host0")
@@ -41,7 +41,7 @@ def test_start_removes_the_sockets_of_an_ended_attachment(cluster):
 
 
 def test_start_keeps_the_socket_of_another_daemon_before_its_listen(cluster):
-    """G48. The test has the role of a second daemon with the same socket_directory."""
+    """The test has the role of a second daemon with the same socket_directory."""
     volume = Volume(cluster, "db", MIB)
     socket_directory = Path(volume.run("attach", "--host host0")["vhost_user_socket"]).parent
     (socket_directory / ".other-host.lock").touch()

@@ -230,7 +230,6 @@ def test_bad_requests_are_refused(cluster):
 
 
 def test_rate_is_shown_only_while_the_owner_reports_it(cluster, browser):
-    """W33."""
     volume = Volume(cluster, "db", 4 * MIB)
     browser.get(f"{get_http_url(cluster, 'placement')}/#volume=db")
     for end_reports in (lambda: volume.run("detach"), lambda: cluster.kill("host0")):
@@ -243,7 +242,6 @@ def test_rate_is_shown_only_while_the_owner_reports_it(cluster, browser):
 
 @pytest.mark.cluster(nodes=3, capacity="512MiB")
 def test_space_of_a_host_that_is_down_is_unknown(cluster, browser):
-    """W33."""
     create_filled_guest(cluster)
     capacity_bytes = cluster.run("status")["capacity_bytes"]
     cluster.kill("host2")
@@ -257,7 +255,6 @@ def test_space_of_a_host_that_is_down_is_unknown(cluster, browser):
 
 @pytest.mark.cluster(nodes=3)
 def test_names_frozen_metadata_and_shows_rates_after_the_recovery(cluster, browser):
-    """W33."""
     create_filled_guest(cluster)
     cluster.restart("host0")
     cluster.kill("etcd")
@@ -273,7 +270,6 @@ def test_names_frozen_metadata_and_shows_rates_after_the_recovery(cluster, brows
 
 @pytest.mark.cluster(nodes=3)
 def test_dates_search_and_title_are_not_misleading(cluster, browser):
-    """W33."""
     cluster.kill("host2")
     wait_for_text(browser, "#conditions", "host_down")
     browser.find_element(By.CSS_SELECTOR, "section:has(#conditions) input").send_keys("host down")
@@ -296,7 +292,6 @@ def test_dates_search_and_title_are_not_misleading(cluster, browser):
 
 @pytest.mark.cluster(replacement_delay=1)
 def test_names_a_dead_owner_after_the_repair(cluster, browser):
-    """W33."""
     volume = create_filled_guest(cluster).volume
     cluster.kill("host0")
     volume.wait_for_status(lambda status: "host0" not in status["replica_hosts"], "the repair")

@@ -71,7 +71,6 @@ def start_supervised_guest(cluster, cleanup):
 
 
 def test_stop_with_a_pending_etcd_request_exits_with_zero(cluster, cleanup):
-    """G10."""
     _, process, _ = start_supervised_guest(cluster, cleanup)
     cluster.run("dev pause etcd")
     process.terminate()
@@ -79,7 +78,6 @@ def test_stop_with_a_pending_etcd_request_exits_with_zero(cluster, cleanup):
 
 
 def test_connections_outlast_starts_that_fail_late(cluster, cleanup):
-    """N33."""
     ip, port = cluster.get_processes()["host0"]["listen_address"].rsplit(":", 1)
     supervisor, process, guest = start_supervised_guest(cluster, cleanup)
     process.terminate()
@@ -94,7 +92,6 @@ def test_connections_outlast_starts_that_fail_late(cluster, cleanup):
 
 
 def test_reload_is_refused_while_an_idle_device_hangs(cluster):
-    """G12."""
     enable_disk_faults(cluster)
     with inject_disk_fault(cluster, "host0", "hung"):
         wait_for_disk_fault(cluster, "host0")
@@ -104,7 +101,6 @@ def test_reload_is_refused_while_an_idle_device_hangs(cluster):
 
 
 def test_restart_serves_guests_until_a_hung_device_answers(cluster):
-    """G12."""
     enable_disk_faults(cluster)
     guest = create_filled_guest(cluster, MIB)
     with ThreadPoolExecutor(1) as executor, inject_disk_fault(cluster, "host0", "hung"):
@@ -118,7 +114,6 @@ def test_restart_serves_guests_until_a_hung_device_answers(cluster):
 
 
 def test_restart_during_a_reload_keeps_connections(cluster):
-    """G31."""
     guest = create_filled_guest(cluster, MIB)
     for delay_ms in range(0, 60, 4):
         os.kill(cluster.get_processes()["host0"]["pid"], signal.SIGHUP)
@@ -129,7 +124,6 @@ def test_restart_during_a_reload_keeps_connections(cluster):
 
 @pytest.mark.cluster(nodes=4, devices=4)
 def test_reloads_while_stores_open(cluster):
-    """G28."""
     guest = create_filled_guest(cluster, MIB)
     pid = cluster.get_processes()["host0"]["pid"]
     for index in range(600):

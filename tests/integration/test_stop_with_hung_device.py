@@ -38,7 +38,6 @@ def repeat_requests(send_requests, duration_s):
 
 
 def test_reload_serves_guests_if_a_device_hangs_after_the_probe(host):  # noqa: F811
-    """G12."""
     host.start_guests(host.directory)
     cluster = host.cluster
     with ThreadPoolExecutor(1) as executor, ExitStack() as fault:
@@ -53,7 +52,7 @@ def test_reload_serves_guests_if_a_device_hangs_after_the_probe(host):  # noqa: 
 
 
 def test_reload_serves_guests_if_a_store_hangs_while_it_is_out_of_service(host):  # noqa: F811
-    """G12. A copy of another store opens, and is then refused."""
+    """A copy of another store opens, and is then refused."""
     host.start_guests(host.directory)
     cluster = host.cluster
     original_directory = host.directory.with_name("device1")
@@ -74,7 +73,7 @@ def test_reload_serves_guests_if_a_store_hangs_while_it_is_out_of_service(host):
 
 @pytest.mark.cluster(nodes=4)
 def test_reload_serves_guests_while_the_opening_of_a_store_blocks(cluster):
-    """G12. The directory's lock blocks the opening, but not the probe."""
+    """The directory's lock blocks the opening, but not the probe."""
     guest = create_filled_guest(cluster, MIB)
     directory = os.open(cluster.get_data_directory("host0"), os.O_RDONLY)
     with ThreadPoolExecutor(1) as executor, ExitStack() as fault:

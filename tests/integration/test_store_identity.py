@@ -71,7 +71,6 @@ def raise_revisions(cluster):
 
 
 def test_store_of_another_cluster_is_refused_unchanged(cluster, guest, foreign_directory):
-    """L9."""
     raise_revisions(cluster)
     expected_hashes = hash_files(foreign_directory)
     restart_with_directories(cluster, "host1", ["", foreign_directory / "store"])
@@ -88,7 +87,7 @@ def test_store_of_another_cluster_is_refused_unchanged(cluster, guest, foreign_d
 
 
 def test_foreign_store_without_a_cluster_id_is_kept(cluster, guest, foreign_directory):
-    """L9, with the label that release 0.4.0 writes."""
+    """The store has the label that release 0.4.0 writes."""
     store = foreign_directory / "store"
     (store / "watermark-revision").write_text(read_label(store)[0] + "\n")
     raise_revisions(cluster)
@@ -100,7 +99,6 @@ def test_foreign_store_without_a_cluster_id_is_kept(cluster, guest, foreign_dire
 
 
 def test_recovery_refuses_the_sources_of_another_cluster(cluster, guest, foreign_directory):
-    """W21."""
     command = f"metadata recover --backup {foreign_directory}/backup"
     with pytest.raises(CommandError, match="the backup and etcd belong to different clusters"):
         cluster.run(command)
@@ -113,7 +111,6 @@ def test_recovery_refuses_the_sources_of_another_cluster(cluster, guest, foreign
 
 @pytest.mark.parametrize("is_original_readable", [True, False])
 def test_old_copy_does_not_displace_its_original(cluster, is_original_readable):
-    """L18."""
     original = cluster.get_data_directory("host1")
     copy = original.with_name("copy")
     store_id = wait_for_stores(cluster, "host1", ["host1"])["host1"]
@@ -136,7 +133,6 @@ def test_old_copy_does_not_displace_its_original(cluster, is_original_readable):
 
 
 def test_forced_discard_of_a_damaged_store_reports_success(cluster, guest):
-    """W32."""
     cluster.kill(*cluster.get_host_names())
     directory = cluster.get_data_directory("host1")
     shutil.rmtree(directory / "map")
@@ -157,7 +153,6 @@ def test_signature_that_replaced_one_superblock_is_refused(cluster):
 
 
 def test_damaged_stores_notice_that_etcd_lacks_their_newest_volume(cluster, guest):
-    """L31."""
     etcd_directory = cluster.get_data_directory("etcd")
     cluster.run("dev pause etcd")
     copy_store(etcd_directory, etcd_directory.with_name("snapshot"))

@@ -108,7 +108,6 @@ def test_command_that_failed_in_a_paused_placement_service_has_no_effect(cluster
 
 
 def test_hypervisor_command_that_failed_during_its_authorization_has_no_effect(cluster):
-    """W6"""
     hypervisor = Cluster(cluster.directory / "clients" / "hypervisor")
     guest, _ = pause_placement_during_command(cluster, hypervisor, "detach")
     cluster.run("dev resume placement")
@@ -133,7 +132,6 @@ def test_command_that_failed_on_a_paused_host_has_no_effect(cluster, verb, optio
 @pytest.mark.parametrize("is_source_killed", [False, True])
 def test_fence_includes_an_unrecorded_destination_after_a_placement_restart(cluster, firewall,
                                                                             is_source_killed):
-    """W47"""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     with firewall.separate_processes(["host0", "host4"], ["etcd"]):
@@ -147,7 +145,6 @@ def test_fence_includes_an_unrecorded_destination_after_a_placement_restart(clus
 
 
 def test_fence_uses_a_member_that_reaches_etcd(cluster, firewall):
-    """G39"""
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     with firewall.separate_processes([min(guest.volume.get_remote_hosts())], ["etcd"]):

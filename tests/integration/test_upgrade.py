@@ -67,7 +67,7 @@ def switch_one_host_late(cluster):
                "the refusal in the status")
     with pytest.raises(CommandError, match="format_version"):
         Cluster(cluster.directory, get_previous_program()).run("volume list")
-    with pytest.raises(CommandError, match="run on another release"):  # W26
+    with pytest.raises(CommandError, match="run on another release"):
         cluster.run("host fence host0")
     cluster.restart("host0")
 

@@ -1,4 +1,4 @@
-"""L65: a daemon repeats an unanswered vhost-user write that its takeover has adopted."""
+"""A daemon repeats an unanswered vhost-user write that its takeover has adopted."""
 
 import nbd
 import pytest

@@ -123,7 +123,6 @@ def test_removal_deletes_both_versions(machine, package):
 
 
 def test_removal_kills_the_connection_keeper(machine, package):
-    """G49."""
     machine.run_dpkg("--install", package)
     machine.run_dpkg("--remove", "remora")
     assert re.search(r"(?m)^stop remora-node.*\n--system kill remora-node.service$",

@@ -26,7 +26,6 @@ def wait_for_daemon_exit(cluster):
 
 
 def test_memory_is_correct_if_the_guest_unloads_its_drivers_after_the_crash(cluster, machines):
-    """L13"""
     migration = Migration(cluster, machines)
     with migration.run_with_unread_log():
         cluster.kill("host0")
@@ -36,7 +35,6 @@ def test_memory_is_correct_if_the_guest_unloads_its_drivers_after_the_crash(clus
 
 @pytest.mark.parametrize("has_restarted", [False, True])
 def test_memory_is_correct_if_the_source_daemon_is_stopped(cluster, machines, has_restarted):
-    """L13"""
     migration = Migration(cluster, machines)
     with migration.run_with_unread_log():
         if has_restarted:
@@ -52,7 +50,6 @@ def test_memory_is_correct_if_the_source_daemon_is_stopped(cluster, machines, ha
 
 @pytest.mark.parametrize("restart_count", [0, 2])
 def test_guest_is_intact_if_both_daemons_are_down_at_the_end(cluster, machines, restart_count):
-    """L13"""
     migration = Migration(cluster, machines)
     with migration.run_with_unread_log():
         for _ in range(restart_count):
@@ -70,7 +67,6 @@ def test_guest_is_intact_if_both_daemons_are_down_at_the_end(cluster, machines, 
 
 
 def test_stale_guest_is_refused_while_the_destination_daemon_is_down(cluster, machines):
-    """L13"""
     migration = Migration(cluster, machines)
     with migration.run_with_unread_log():
         kill_daemon_and_keeper(cluster, "host0")
@@ -81,7 +77,6 @@ def test_stale_guest_is_refused_while_the_destination_daemon_is_down(cluster, ma
 
 @pytest.mark.parametrize("stop_daemon", [Cluster.kill, Cluster.terminate])
 def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machines, stop_daemon):
-    """G16"""
     volume = Volume(cluster, "vdb", MIB)
     machine = ClusterGuest(machines, [volume], "vhost-user", "host0").machine
     write_block(machine, "vdb", "initial")
@@ -98,7 +93,6 @@ def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machi
 
 def test_memory_is_correct_if_a_supervised_daemon_is_killed_with_its_keeper(cluster, machines,
                                                                             cleanup):
-    """L13"""
     supervisor = test_stop_order.Supervisor(cluster, cleanup)
     process = supervisor.start_ready_daemon()
     wait_until(lambda: cluster.get_host("host0")["is_up"], description="host0 to be up")
@@ -115,7 +109,7 @@ def test_memory_is_correct_if_a_supervised_daemon_is_killed_with_its_keeper(clus
 
 
 def test_keeper_exits_with_the_last_guest_of_a_stopped_daemon(cluster, machines):
-    """G49: with KillMode=process, systemd does not end it."""
+    """With KillMode=process, systemd does not end the keeper."""
     machine = ClusterGuest(machines, [Volume(cluster, "vdb", MIB)], "vhost-user", "host0").machine
     write_block(machine, "vdb", "initial")
     cluster.terminate("host0")
@@ -128,7 +122,6 @@ def test_keeper_exits_with_the_last_guest_of_a_stopped_daemon(cluster, machines)
 @needs_libvirt
 @pytest.mark.parametrize("frontend", ["vhost-user"])
 def test_domain_that_was_suspended_during_an_outage_can_be_restored(site):
-    """G16"""
     write_block(site.source, "vdb", "initial")
     site.deployment.kill("host0")
     writer_id = site.source.start_command(WRITE_COMMAND)
@@ -148,7 +141,7 @@ def test_domain_that_was_suspended_during_an_outage_can_be_restored(site):
 @needs_libvirt
 @pytest.mark.parametrize("frontend", ["nbd"])
 def test_nbd_domain_pauses_at_a_crash_and_keeps_its_writes(site):
-    """G16: libvirt 9.0 cannot make QEMU wait for a reconnection."""
+    """libvirt 9.0 cannot make QEMU wait for a reconnection."""
     write_block(site.source, "vdb", "initial")
     site.deployment.kill("host0")
     # The delay lets the agent answer before the pause.

@@ -1,4 +1,4 @@
-"""L13: a daemon is killed at each message that QEMU sends it in a live migration."""
+"""A daemon is killed at each message that QEMU sends it in a live migration."""
 
 import itertools
 import os

@@ -27,7 +27,6 @@ def install_earlier_hook(host, operation, command):
 
 
 def test_slow_prepare_hook_changes_the_outcome_of_no_migration(site):
-    """L51"""
     for host in (site.source, site.destination):
         install_earlier_hook(host, "prepare", "touch -d '-1 min' /run/remora-libvirt/.incoming-*")
     site.source.migrate_to(site.destination, *LIVE_OPTIONS)
@@ -43,14 +42,12 @@ def test_slow_prepare_hook_changes_the_outcome_of_no_migration(site):
 
 
 def test_hidepid_admits_a_valid_migration(site):
-    """L70"""
     site.destination.hide_processes()
     site.source.migrate_to(site.destination, *LIVE_OPTIONS)
     assert site.get_hosts() == {("host1", None)}
 
 
 def test_hidepid_admits_no_fenced_domain(site):
-    """L70"""
     site.destination.hide_processes()
     for volume in site.volumes:
         volume.run("detach", "--force")
@@ -60,7 +57,6 @@ def test_hidepid_admits_no_fenced_domain(site):
 
 
 def test_restore_ignores_the_mark_of_an_offline_migration(site):
-    """L51"""
     state_path = str(site.deployment.directory / "state")
     site.source.run_domain_command("save", state_path)
     site.source.migrate_to(site.destination, "--offline", "--persistent")
@@ -84,7 +80,6 @@ def migrate_storage_onto_new_volumes(site):
 
 
 def test_storage_migrates_onto_new_volumes_that_a_drain_has_moved(site):
-    """W81"""
     write_block(site.source, "vdb", "source")
     new_volumes = create_new_volumes(site)
     site.deployment.add_host("host3")
@@ -97,7 +92,6 @@ def test_storage_migrates_onto_new_volumes_that_a_drain_has_moved(site):
 
 @pytest.mark.parametrize("recovers_metadata", [False, True])
 def test_storage_migrates_onto_new_volumes(site, recovers_metadata):
-    """W58, W81"""
     write_block(site.source, "vdb", "source")
     new_volumes = create_new_volumes(site)
     if recovers_metadata:
@@ -112,7 +106,6 @@ def test_storage_migrates_onto_new_volumes(site, recovers_metadata):
 
 
 def test_volumes_follow_a_destination_that_arrives_paused(site):
-    """W60"""
     site.source.run_domain_command("suspend")
     hook = install_earlier_hook(site.source, "release", 'while [ -e "$0" ]; do sleep 0.1; done')
     source_id = re.search(r' id="(0x\w+)"', site.source.run_domain_command("dumpxml"))[1]
@@ -131,7 +124,6 @@ def test_volumes_follow_a_destination_that_arrives_paused(site):
 
 
 def test_migrations_may_precede_the_update_of_the_metadata(site):
-    """W68"""
     hosts = [site.source, site.destination]
     with site.source.block_background_process(), site.destination.block_background_process():
         for _ in range(3):
@@ -141,7 +133,6 @@ def test_migrations_may_precede_the_update_of_the_metadata(site):
 
 
 def test_domain_name_may_have_xml_characters(site):
-    """G82"""
     name = "a'b&c\"d<e>f"
     site.source.migrate_to(site.destination, "--live", "--persistent", "--dname", name)
     for command in ("destroy", "start"):

@@ -29,7 +29,6 @@ def add_restore_override(xml):
 
 @pytest.mark.parametrize("has_metadata", [True, False])
 def test_fenced_domain_does_not_migrate(site, has_metadata):
-    """L37"""
     if not has_metadata:
         site.source.run_domain_command("metadata", "urn:remora:attachments", "--live", "--remove")
     for volume in site.volumes:
@@ -48,14 +47,12 @@ def test_fenced_domain_does_not_migrate(site, has_metadata):
 
 
 def test_start_after_an_offline_migration_is_refused_before_qemu_runs(site):
-    """W12"""
     site.source.migrate_to(site.destination, "--offline", "--persistent")
     with pytest.raises(CommandError, match="(?s)prepare begin.*attached to host host0"):
         site.destination.run_domain_command("start")
 
 
 def test_old_mark_does_not_apply_to_a_definition_with_metadata(site):
-    """W12, L51"""
     site.source.migrate_to(site.destination, "--offline", "--persistent")
     xml_path = site.deployment.directory / "running.xml"
     xml_path.write_text(site.source.run_domain_command("dumpxml", "--migratable"))
@@ -68,7 +65,6 @@ def test_old_mark_does_not_apply_to_a_definition_with_metadata(site):
 
 
 def test_saved_domain_is_restored_after_a_metadata_recovery(site):
-    """L37"""
     site.source.run_domain_command("managedsave")
     site.deployment.get_machine("placement0").run("metadata recover")
     site.deployment.administrator.wait_for_leader()
@@ -77,7 +73,6 @@ def test_saved_domain_is_restored_after_a_metadata_recovery(site):
 
 
 def test_volumes_follow_a_running_destination_without_the_release_of_the_source(site):
-    """L38, W13"""
     write_block(site.source, "vdb", "source")
     hook = site.source.root_directory / "etc/libvirt/hooks/qemu.d/delay"
     hook.write_text('#!/bin/sh\ncat >/dev/null\n'
@@ -110,7 +105,6 @@ def test_domain_that_was_restored_paused_migrates(site):
 
 
 def test_fenced_domain_is_not_restored_over_newer_data(site):
-    """L37"""
     site.volumes[0].run("detach", "--force")
     site.source.run_domain_command("managedsave")
     connect_nbd(site.volumes[0].attach("host0")).pwrite(b"newer".ljust(4096), 0)
@@ -126,7 +120,6 @@ def test_fenced_domain_is_not_restored_over_newer_data(site):
 
 
 def test_saved_domain_is_not_restored_on_a_recreated_volume(site):
-    """L37, L69"""
     site.source.wait_for_metadata()
     site.source.run_domain_command("managedsave")
     site.volumes[0].run("delete")
@@ -147,7 +140,6 @@ def test_saved_domain_is_not_restored_on_a_recreated_volume(site):
 
 
 def test_saved_destination_is_not_restored_after_its_source_has_written_again(site):
-    """L37"""
     site.destination.run_virsh("define", "/dev/stdin", stdin=site.xml)
     write_block(site.source, "vdb", "old")
     migrate_without_finish_reply(site.source, site.destination)
@@ -162,7 +154,6 @@ def test_saved_destination_is_not_restored_after_its_source_has_written_again(si
 
 
 def test_saved_domain_is_restored_until_another_instance_has_written(site):
-    """L37"""
     host = site.destination
     write_block(site.source, "vdc", "source")
     site.source.migrate_to(host, *LIVE_OPTIONS)
@@ -221,7 +212,6 @@ def test_instance_without_its_own_metadata_migrates_but_needs_the_restore_overri
 
 
 def test_saved_domain_is_restored_with_its_exported_volumes(site, tmp_path):
-    """L37"""
     host, volume = site.source, site.volumes[0]
     write_block(host, "vdb", "saved")
     host.run_domain_command("managedsave")

@@ -1,4 +1,4 @@
-"""L64: storage migrations of a domain that has a local disk and keeps its NBD volumes."""
+"""Storage migrations of a domain that has a local disk and keeps its NBD volumes."""
 
 import os
 import re

@@ -14,7 +14,6 @@ site, pytestmark = test_libvirt.site, test_libvirt.pytestmark
 
 @pytest.mark.parametrize("frontend, error_policy", [("vhost-user", "report")])
 def test_migration_succeeds_if_the_destination_stops_before_the_started_hook(site):
-    """G76"""
     write_block(site.source, "vdb", "source")
     socket_directory = site.deployment.directory / "host1/run/guests"
     marker = site.deployment.directory / "waiting"

@@ -61,7 +61,6 @@ def test_guest_that_cannot_reconnect_survives_planned_restarts(cluster, machines
 
 
 def test_guest_sees_a_resize_when_it_resumes_in_another_process(cluster, machines):
-    """W30"""
     volume = Volume(cluster, "vdb", MIB)
     guest = ClusterGuest(machines, [volume], "vhost-user", "host0")
     write_block(guest.machine, "vdb", "source")

@@ -1,4 +1,4 @@
-"""Expected failures for the README's known issues."""
+"""Expected failures for the open bugs of journal/bugs/README.md."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -15,4 +15,4 @@ def expect_bug(bug_id: str, error_type: type[BaseException] = AssertionError,
     except error_type:
         pytest.xfail(f"known issue {bug_id}")
     if is_deterministic:
-        pytest.fail(f"known issue {bug_id} did not show; remove it here and from README.md")
+        pytest.fail(f"known issue {bug_id} did not show; remove it here and from the docs")
