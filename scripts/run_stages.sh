@@ -21,7 +21,8 @@ build_preset() {
 # run_ctest PRESET [CTEST_ARGUMENT...]
 run_ctest() {
   ctest --test-dir "build/$1" --parallel "$core_count" --timeout 900 --no-tests=error \
-    --output-on-failure "${@:2}" | sed -E '/^ +Start +[0-9]+:/d; / Passed +[0-9.]+ sec$/d'
+    --output-on-failure --no-label-summary "${@:2}" |
+    sed -E '/^ +Start +[0-9]+:/d; / Passed +[0-9.]+ sec$/d; s/\.{10,}/ /'
 }
 
 # run_pytest PRESET [PYTEST_ARGUMENT...]
@@ -122,12 +123,15 @@ run_tidy_stage() {
 }
 
 report_failure() {
-  echo "== $stage FAILED after $((SECONDS - start_seconds)) s"
+  echo "== $stage FAILED after $((SECONDS - start_seconds)) s" | tee --append "$log_path"
+  mv "$log_path" "${log_path%.log}.failed.log"
 }
 
+mkdir -p build/stage-logs
 trap report_failure ERR
 for stage in "$@"; do
   start_seconds=$SECONDS
-  "run_${stage}_stage" 2>&1 | sed --unbuffered "s/^/$stage: /"
+  log_path=build/stage-logs/$stage.log
+  "run_${stage}_stage" 2>&1 | sed --unbuffered "s/^/$stage: /" | tee "$log_path"
   echo "== $stage passed in $((SECONDS - start_seconds)) s"
 done

@@ -58,8 +58,10 @@ if ((${#targets[@]} > 0)); then
 fi
 
 concurrent_lane_count=$(($(nproc) < min_core_count_for_concurrent_lanes ? 1 : ${#lanes[@]}))
+rm -rf build/stage-logs
 if ! list_lanes | xargs -P "$concurrent_lane_count" -L 1 scripts/run_stages.sh; then
-  echo "== a stage FAILED; its lines above start with its name" >&2
+  # Other lanes may have printed thousands of lines since the failure.
+  tail --verbose --lines 60 build/stage-logs/*.failed.log | cut --characters -400 >&2
   exit 1
 fi
 echo "== all stages passed in $SECONDS s"
