@@ -12,7 +12,7 @@ record alone is not evidence.
 | Trim | A spare drops writes | Three full members durably cover them. |
 | `volume delete`, if a guest may be attached | Deletes every replica | Members on fewer than three hosts could accept a write. A member is ruled out only if its host says that the store is gone, it has promised a blocked takeover's epoch, or the operator has removed its host or salvaged the volume ([L8](bugs/L8-deletion-of-a-served-volume.md)). Or a recovery has sealed the opened epoch, and deletion markers on three hosts block every takeover ([G77](bugs/W90-G77-G78-simulator-finds.md)). |
 | Cleaning | Frees a segment | Every live block has been relocated. An unreadable block holds its segment until it is readable, repaired or overwritten ([L1](bugs/L1-cleaner-read-error.md)). |
-| [Takeover](../docs/architecture.md#takeover) | Drops the tail beyond the end that it finds | Of the members that are not excluded, those on all but two hosts, and at least one, are sealed. Unconfirmed replies count as missing while an absent member may answer. Two absent members are abandoned only if their hosts no longer list the stores, or are being removed ([L34](bugs/L34-takeover-abandons-missing-stores.md)); a single one also after the replacement delay. |
+| [Takeover](../docs/replication.md#takeover) | Drops the tail beyond the end that it finds | Of the members that are not excluded, those on all but two hosts, and at least one, are sealed. Unconfirmed replies count as missing while an absent member may answer. Two absent members are abandoned only if their hosts no longer list the stores, or are being removed ([L34](bugs/L34-takeover-abandons-missing-stores.md)); a single one also after the replacement delay. |
 | `volume restore --overwrite` | Zeroes the volume | The whole input has been read, and an export verified ([L23](bugs/L23-overwrite-before-verification.md)). |
 
 ## Formatting a store, or declaring it lost

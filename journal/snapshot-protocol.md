@@ -1,6 +1,6 @@
 # The snapshot protocol
 
-[The store](store-snapshots.md) retains versions, but nothing created a snapshot. [docs/snapshots.md](../docs/snapshots.md#how-it-works)
+[The store](store-snapshots.md) retains versions, but nothing created a snapshot. [docs/snapshots.md](../docs/replication.md#snapshots)
 describes the result. Only the chosen options were built. The others were rejected by reading the code.
 
 | Question | Chosen | Rejected |

@@ -7,7 +7,7 @@ after a rollback of etcd a fenced owner added spares and served (L19), and a rec
 cluster (L7, L71): three absent hosts of 12 left 18 of 24 volumes unproven.
 
 Three witnesses intersect every seal. They survive two failures only among five members, so a volume now has two spares.
-[architecture.md](../docs/architecture.md#witnesses) has the rules.
+[replication.md](../docs/replication.md#witnesses) has the rules.
 
 ## Options
 
