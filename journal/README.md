@@ -1,7 +1,8 @@
 # Journal
 
 Each file records a decision or an investigation: the options, measurements and failures. Figures and names are
-those of its time. The [manual](../README.md#documentation) describes the current version.
+those of its time. The [manual](../README.md#documentation) describes the current version. The testers and reviewers that
+these files name are language models.
 
 ## Replication and ownership
 

@@ -1,6 +1,6 @@
 # Review of the direct handover, and of changed fault tests
 
-An engineer who had written none of it reviewed commit 3cab3eb, and every fault test, checker and scenario that changed
+A model reviewer that had written none of it reviewed commit 3cab3eb, and every fault test, checker and scenario that changed
 from commit 0203682 (inclusive) to 28a963f.
 
 ## Faults of 3cab3eb

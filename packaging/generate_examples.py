@@ -18,7 +18,8 @@ SETTING_PATTERN = re.compile(r"^((?:# )?(\w+) = .*)$", re.MULTILINE)
 
 def format_comment(markdown: str) -> str:
     text = re.sub(r"\[([^]]*)\]\(([^)]*)\)", r"\1 (docs/\2)", markdown).replace("`", "")
-    return textwrap.fill(text, width=100, initial_indent="# ", subsequent_indent="# ")
+    return textwrap.fill(text, width=100, initial_indent="# ", subsequent_indent="# ",
+                         break_on_hyphens=False)
 
 
 def format_file(sections: list[str]) -> str:
