@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "simulation/placement/fake_cluster.h"
+#include "simulation/placement/service_fixture.h"
 
 namespace remora::placement {
 namespace {
@@ -10,6 +10,8 @@ namespace {
 class FailoverTest : public ::testing::Test, protected FakeCluster {
  protected:
   static constexpr int kHostCount = 200;
+
+  FailoverTest() : FakeCluster(get_test_seed()) {}
 
   void SetUp() override {
     spdlog::set_level(spdlog::level::err);

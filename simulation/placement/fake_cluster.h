@@ -38,7 +38,7 @@ class FakeCluster {
     std::optional<PlacementService> service;
   };
 
-  FakeCluster() {
+  explicit FakeCluster(uint64_t seed = 1) : scheduler(seed) {
     etcd.add_observer(std::bind_front(&FakeCluster::count_internal_attachments, this));
     update_model();
   }
@@ -113,7 +113,7 @@ class FakeCluster {
     etcd.execute(metadata::make_volume_transaction(current, &next)).IgnoreError();
   }
 
-  sim::Scheduler scheduler{1};
+  sim::Scheduler scheduler;
   sim::NetworkFabric fabric{scheduler};
   sim::KeyValueService etcd{scheduler};
   Daemon client{*this, "client", {"client", PeerRole::kAdministrator}};

@@ -242,7 +242,7 @@ TEST_F(MaintenanceTest, PlanFollowsADirectHandoverThatIsNotRecordedYet) {
 // W16.
 TEST_F(MaintenanceTest, MigrationInFlightBlocksAGrantAndARemoval) {
   start_cluster();
-  add_hosts(1);
+  add_host("host5", "5");
   hosts.at("host5").process.pause();
   rpc::Channel channel(client.process, "placement",
                        [this] { return client.network.connect("placement0:1", "placement"); });

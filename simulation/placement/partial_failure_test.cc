@@ -158,7 +158,7 @@ TEST_F(PartialFailureTest, SmallestCopyLeavesAnOverfullStore) {
 TEST_F(PartialFailureTest, StalledVolumeGetsNoSpareOnAFullStoreAndSaysSo) {
   add_hosts(3);
   add_guest("db", "host0");
-  add_hosts(1);
+  add_host("host3", "3");
   fleet.set_report_filter("host3", [](proto::HostReport& report) {
     report.mutable_stores(0)->set_is_copy_blocked(true);
   });

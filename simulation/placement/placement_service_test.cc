@@ -9,9 +9,11 @@ namespace remora::placement {
 namespace {
 
 using ::testing::Contains;
+using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::Not;
+using ::testing::Pair;
 using ::testing::SizeIs;
 
 using PlacementServiceTest = ServiceFixture;
@@ -22,6 +24,11 @@ TEST_F(PlacementServiceTest, CommandsSeeNewHostsAndEarlierCommandsDespiteWatchLa
   EXPECT_TRUE(get_host_status("host0").is_up());
   drain_host("host0");
   EXPECT_THAT(create_volume("db", "host0").ToString(), HasSubstr("is draining"));
+}
+
+TEST_F(PlacementServiceTest, CreationUsesHostsThatHaveJustRegistered) {
+  for (const char* name : {"host0", "host1", "host2"}) add_host(name, name);
+  EXPECT_TRUE(create_volume("db").ok());
 }
 
 TEST_F(PlacementServiceTest, ShowDescribesTheCurrentRecordDespiteWatchLag) {
@@ -302,14 +309,18 @@ TEST_F(PlacementServiceTest, DrainRespectsTheCopyLimitAndSurvivesARestart) {
   start_instance("placement0");
   scheduler.run_for(5s);
   std::map<std::string, int> copy_counts;
+  int total_copy_count = 0;
   for (int index = 0; index < 12; ++index) {
-    for (const auto& host : list_hosts(std::to_string(index), proto::ROLE_INCOMING))
+    for (const auto& host : list_hosts(std::to_string(index), proto::ROLE_INCOMING)) {
       ++copy_counts[host];
+      ++total_copy_count;
+    }
   }
-  // The limit of the sources stops the copies to host1 and host2.
+  // The limit of the sources stops the other copies. The random volume ids decide which start.
+  EXPECT_EQ(total_copy_count, 7);
   const int limit = get_copy_limits(proto::COPY_PURPOSE_DRAIN).per_target_host;
-  EXPECT_EQ(copy_counts,
-            (std::map<std::string, int>{{"host1", 2}, {"host2", 2}, {"host3", limit}}));
+  EXPECT_THAT(copy_counts, Each(Pair(::testing::_, ::testing::Le(limit))));
+  EXPECT_EQ(copy_counts["host3"], limit);
   finishes_copies = true;
   scheduler.run_for(10s);
   EXPECT_EQ(get_host_status("host0").replica_count(), 0);

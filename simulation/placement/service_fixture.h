@@ -8,20 +8,26 @@
 
 namespace remora::placement {
 
+// Any change of the product shifts the random draws, so a test must pass with every seed. Check a
+// new one with several values of --gtest_random_seed.
+inline uint64_t get_test_seed() { return 1 + GTEST_FLAG_GET(random_seed); }
+
 class ServiceFixture : public ::testing::Test, protected FakeCluster {
  protected:
-  ServiceFixture() {
+  ServiceFixture() : FakeCluster(get_test_seed()) {
     spdlog::set_level(spdlog::level::err);
     start_instance("placement0");
     scheduler.run_for(100ms);
   }
 
-  // Does not wait for the service to notice the hosts.
+  // Waits for the service's first polls, unless the test has delayed its watch. Otherwise the
+  // members of the next volumes would depend on which hosts had answered.
   void add_hosts(int count, uint64_t store_bytes = kMaxVolumeBytes, int store_count = 1) {
     for (int added_count = 0; added_count < count; ++added_count) {
       add_host(fmt::format("host{}", hosts.size()), std::to_string(hosts.size()), store_count,
                store_bytes);
     }
+    scheduler.run_for(200ms);
   }
 
   absl::Status create_volume(const std::string& name, const std::string& host = "",
