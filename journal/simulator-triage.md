@@ -39,5 +39,4 @@ These findings are open:
 - A seed that ends early, because the operator cannot accept an unproven volume, skips the final checks of all volumes. It should exempt only that one.
 - The progress check excuses a stall after any removal of a selected member, also a wrong one.
 - `ThreeCopiesAreCompleteAfterTheMaxDuration` allows five more seconds than its predecessor.
-- The condition `dense` of `bench.real` counts a recycled byte twice, for its header, so a store that recycles 35% of its bytes passes.
 - `report_history.cc` keeps one entry for each volume. If a host can have two owners of one volume, the serving one could be hidden. That state was not shown to be reachable.

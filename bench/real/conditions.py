@@ -18,8 +18,8 @@ from tests.support.waiting import wait_until
 MIN_FULLNESS = 0.75
 # In a steady state, a store reclaims as many bytes as it writes.
 MIN_RECLAIMED_FRACTION = 0.7
-# A recycled block replaces garbage, and has at most one header, which a checkpoint frees.
-RECLAIMED_BYTES_PER_RECYCLED_BYTE = 2
+# A block of data has at most one header block.
+MAX_WRITTEN_BYTES_PER_RECYCLED_BYTE = 2
 # One is the read of the data.
 MIN_DEVICE_READS_PER_READ = 1.5
 MIN_RUNNABLE_FRACTION = 0.4
@@ -85,19 +85,24 @@ def check_map_misses(generator: Generator, devices: Devices, shape: Shape) -> Ch
                  (device_rate - background_rate) / store_rate, MIN_DEVICE_READS_PER_READ)
 
 
+def compute_reclaimed_fraction(start: Mapping[str, float], end: Mapping[str, float]) -> float:
+    """A recycled byte also counts its measured share of the headers, which a checkpoint frees."""
+    written_bytes, accepted_bytes, cleaned_bytes, recycled_bytes = (
+        end[f"store_{name}_bytes_total"] - start[f"store_{name}_bytes_total"]
+        for name in ("written", "accepted", "cleaned", "recycled"))
+    recycled_weight = min(written_bytes / max(accepted_bytes, 1),
+                          MAX_WRITTEN_BYTES_PER_RECYCLED_BYTE)
+    return (cleaned_bytes + recycled_weight * recycled_bytes) / max(written_bytes, 1)
+
+
 def check_stores(name: str, hosts: Sequence[str], start: Snapshot,
                  end: Snapshot) -> Iterator[Check]:
-    def get_increase(host: str, metric: str) -> float:
-        return end.metrics[host][metric] - start.metrics[host][metric]
-
     yield Check("dense", f"fullness of {name}", min(
         compute_fullness(end.metrics[host]["store_live_bytes"],
                          end.metrics[host]["store_capacity_bytes"])
         for host in hosts), MIN_FULLNESS)
     yield Check("dense", f"bytes reclaimed per byte written by {name}", min(
-        (get_increase(host, "store_cleaned_bytes_total")
-         + RECLAIMED_BYTES_PER_RECYCLED_BYTE * get_increase(host, "store_recycled_bytes_total"))
-        / max(get_increase(host, "store_written_bytes_total"), 1)
+        compute_reclaimed_fraction(start.metrics[host], end.metrics[host])
         for host in hosts), MIN_RECLAIMED_FRACTION)
 
 

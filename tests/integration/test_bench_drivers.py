@@ -196,17 +196,21 @@ def test_aged_store_row_reads_a_cold_map(tmp_path):
     assert values["`store-80`: uniform, device bytes per guest byte"] > 1
 
 
-@pytest.mark.parametrize("live_bytes, cleaned_bytes, recycled_bytes, expected_failures", [
-    (730, 500, 0, []),
-    (730, 0, 250, []),
-    (600, 500, 0, ["fullness of host0"]),
-    (730, 100, 50, ["bytes reclaimed per byte written by host0"])])
-def test_dense_condition_requires_a_full_store_that_cleans(live_bytes, cleaned_bytes,
-                                                           recycled_bytes, expected_failures):
+@pytest.mark.parametrize(
+    "live_bytes, accepted_bytes, cleaned_bytes, recycled_bytes, expected_failures", [
+        (730, 100, 500, 0, []),
+        (730, 250, 0, 250, []),
+        (730, 500, 0, 400, []),
+        (600, 100, 500, 0, ["fullness of host0"]),
+        (730, 100, 100, 50, ["bytes reclaimed per byte written by host0"]),
+        (730, 500, 0, 200, ["bytes reclaimed per byte written by host0"])])
+def test_dense_condition_requires_a_full_store_that_cleans(
+        live_bytes, accepted_bytes, cleaned_bytes, recycled_bytes, expected_failures):
     start = {"store_written_bytes_total": 9000, "store_cleaned_bytes_total": 9000,
-             "store_recycled_bytes_total": 0}
+             "store_recycled_bytes_total": 0, "store_accepted_bytes_total": 0}
     end = {"store_capacity_bytes": 1000, "store_live_bytes": live_bytes,
            "store_recycled_bytes_total": recycled_bytes,
+           "store_accepted_bytes_total": accepted_bytes,
            "store_written_bytes_total": 9500, "store_cleaned_bytes_total": 9000 + cleaned_bytes}
     checks = check_stores("host0", ["host0"], Snapshot(0, 0, [], {"host0": start}, {}),
                           Snapshot(1, 0, [], {"host0": end}, {}))
