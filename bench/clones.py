@@ -3,23 +3,16 @@
 import re
 import shutil
 import statistics
-import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from bench.commands import GIB, MIB, Guest
+from bench.commands import GIB, MIB, Guest, time_call
 from bench.driver import Run, add_integer_options, make_parser, run_rows
 from bench.report import Figure
 from bench.systems import HOST_COUNT, Remora
 
 COMMAND_COUNT = 20
-
-
-def time_call(function: Callable[[], object]) -> float:
-    start_time = time.monotonic()
-    function()
-    return time.monotonic() - start_time
 
 
 def create_image(remora: Remora, size_bytes: int) -> Guest:

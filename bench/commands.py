@@ -5,7 +5,8 @@ import dataclasses
 import json
 import shlex
 import subprocess
-from collections.abc import Iterable, Iterator, Sequence
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +50,13 @@ def run_command(command: Sequence[str]) -> str:
         error.stdout = result.stdout
         raise
     return result.stdout
+
+
+def time_call(function: Callable[[], object]) -> float:
+    """Returns seconds."""
+    start_time = time.monotonic()
+    function()
+    return time.monotonic() - start_time
 
 
 def run_remora(program: Path, arguments: str, *suffix: object) -> Any:

@@ -19,7 +19,12 @@ PEAK_VOLUME_COUNT = 8
 PEAK_DEVICE_COUNT = 4
 LIGHT_NEIGHBOUR_COUNT = 4
 IDLE_VOLUME_COUNT = 48
-SATURATING_SIZES = ["512", "4KiB", "64KiB", "1MiB"]
+LIGHT_VOLUME_COUNT = 10
+LIGHT_REQUEST_RATE = 1000
+REQUEST_SIZES = ["512", "4KiB", "64KiB", "1MiB"]
+OPERATION_ARGUMENTS = {"write": "--read-rate 0", "read": "--write-rate 0"}
+# QEMU opens one vhost-user connection for a disk.
+VOLUME_PEAK_LOADS = {"nbd": PEAK_LOAD, "vhost-user-blk": "--depth 512 --distribution uniform"}
 
 
 @dataclasses.dataclass
@@ -45,11 +50,11 @@ class Host:
             f"{arguments} --duration {self.run.options.duration} --seed {self.run.seed}")
 
     def run_loads(self, guests: list[Guest], arguments: str) -> tuple[list[Any], float]:
-        """Returns each guest's statistics of writes, and the cores that all hosts used."""
+        """Returns each guest's statistics, and the cores that all hosts used."""
         pids = self.remora.list_server_pids()
         with run_background_loads(guests, arguments, self.run.seed) as results:
             core_count = measure_core_count(pids, self.run.options.duration)
-        return [result["write"] for result in results], core_count
+        return results, core_count
 
 
 @contextlib.contextmanager
@@ -77,7 +82,7 @@ def measure_database_count(run: Run, frontend: str) -> Iterator[Figure]:
         database_count = 0
         while database_count < run.options.max_databases:
             host.add_guest()
-            p99_us = max(writes["p99_us"] for writes in host.run_loads(host.guests, "")[0])
+            p99_us = max(result["write"]["p99_us"] for result in host.run_loads(host.guests, "")[0])
             yield Figure(f"worst write p99 of {len(host.guests)} (µs)", p99_us)
             if p99_us >= MAX_DATABASE_P99_US:
                 break
@@ -85,23 +90,37 @@ def measure_database_count(run: Run, frontend: str) -> Iterator[Figure]:
         yield Figure("databases with a write p99 under 1 ms", database_count)
 
 
-def measure_peak(host: Host, guests: list[Guest], label: str, load: str) -> Iterator[Figure]:
-    results, core_count = host.run_loads(guests, f"{load} --read-rate 0")
-    write_rate = sum(writes["per_second"] for writes in results)
-    yield Figure(f"{label}, 4 KiB writes (1/s)", write_rate)
-    yield Figure(f"{label}, CPU per write on all hosts (µs)", core_count / write_rate * 1e6)
+def measure_peak(host: Host, guests: list[Guest], label: str, load: str,
+                 operation: str = "write") -> Iterator[Figure]:
+    results, core_count = host.run_loads(guests, f"{load} {OPERATION_ARGUMENTS[operation]}")
+    request_rate = sum(result[operation]["per_second"] for result in results)
+    yield Figure(f"{label}, 4 KiB {operation}s (1/s)", request_rate)
+    yield Figure(f"{label}, CPU per {operation} on all hosts (µs)", core_count / request_rate * 1e6)
 
 
 def measure_host_peak(run: Run, frontend: str) -> Iterator[Figure]:
     with start_host(run, frontend, PEAK_DEVICE_COUNT) as host:
         guests = [host.add_guest() for _ in range(PEAK_VOLUME_COUNT)]
-        yield from measure_peak(host, guests, f"{PEAK_VOLUME_COUNT} volumes",
-                                f"--depth {PEAK_DEPTH} --distribution uniform --polling off")
+        for operation in ("read", "write"):
+            yield from measure_peak(host, guests, f"{PEAK_VOLUME_COUNT} volumes",
+                                    f"--depth {PEAK_DEPTH} --distribution uniform --polling off",
+                                    operation)
+
+
+def measure_request_sizes(run: Run, frontend: str) -> Iterator[Figure]:
+    """Reads run first, so that the prefill's layout applies to all of them."""
+    with start_host(run, frontend) as host:
+        guest = host.add_guest()
+        for operation, size in itertools.product(("read", "write"), reversed(REQUEST_SIZES)):
+            load = f"{OPERATION_ARGUMENTS[operation]} --block-size {size}"
+            result = host.run_load(guest, f"{load} --depth 1 --distribution uniform")[operation]
+            yield Figure(f"{operation} of {size} at depth 1, p50 (µs)", result["p50_us"])
+            result = host.run_load(guest, f"{load} {VOLUME_PEAK_LOADS[frontend]}")[operation]
+            yield Figure(f"{operation}s of {size} at peak (1/s)", result["per_second"])
 
 
 def measure_volume_peak(run: Run, frontend: str) -> Iterator[Figure]:
-    # QEMU opens one vhost-user connection for a disk.
-    load = PEAK_LOAD if frontend == "nbd" else "--depth 512 --distribution uniform"
+    load = VOLUME_PEAK_LOADS[frontend]
     with start_host(run, frontend) as host:
         guests = [host.add_guest()]
         yield from measure_peak(host, guests, "alone", load)
@@ -121,10 +140,9 @@ def measure_isolation(run: Run, frontend: str) -> Iterator[Figure]:
                 yield Figure(f"{operation} p99 {label} (µs)", result[operation]["p99_us"])
 
         yield from measure_quiet_guest("alone")
-        for size, (name, mix) in itertools.product(
-                SATURATING_SIZES, (("writes", "--read-rate 0"), ("reads", "--write-rate 0"))):
+        for size, (name, mix) in itertools.product(REQUEST_SIZES, OPERATION_ARGUMENTS.items()):
             with saturating_guest.run_background_load(f"{PEAK_LOAD} {mix} --block-size {size}"):
-                yield from measure_quiet_guest(f"beside {name} of {size}")
+                yield from measure_quiet_guest(f"beside {name}s of {size}")
 
 
 def measure_idle_cpu(run: Run, frontend: str) -> Iterator[Figure]:
@@ -136,6 +154,17 @@ def measure_idle_cpu(run: Run, frontend: str) -> Iterator[Figure]:
             core_count = measure_core_count(host.remora.list_server_pids()[:1],
                                             run.options.duration)
         yield Figure(f"host with {IDLE_VOLUME_COUNT} idle volumes (% of a core)", 100 * core_count)
+
+
+def measure_light_cpu(run: Run, frontend: str) -> Iterator[Figure]:
+    with start_host(run, frontend) as host:
+        guests = [host.add_guest(NEIGHBOUR_BYTES) for _ in range(LIGHT_VOLUME_COUNT)]
+        rate = LIGHT_REQUEST_RATE / LIGHT_VOLUME_COUNT / 2
+        owner_pids = host.remora.list_server_pids()[:1]
+        with run_background_loads(guests, f"--write-rate {rate} --read-rate {rate} --polling off",
+                                  run.seed):
+            core_count = measure_core_count(owner_pids, run.options.duration)
+        yield Figure(f"host with {LIGHT_REQUEST_RATE:,} requests/s (cores)", core_count)
 
 
 def measure_thin_store(run: Run, frontend: str) -> Iterator[Figure]:
@@ -154,7 +183,8 @@ def measure_frontends(measure_row: Callable[[Run, str], Iterator[Figure]],
 
 ROWS = {"database": measure_database, "databases": measure_database_count,
         "host-peak": measure_host_peak, "volume-peak": measure_volume_peak,
-        "isolation": measure_isolation, "idle": measure_idle_cpu, "thin": measure_thin_store}
+        "sizes": measure_request_sizes, "isolation": measure_isolation, "idle": measure_idle_cpu,
+        "light": measure_light_cpu, "thin": measure_thin_store}
 
 
 def main() -> None:

@@ -1,10 +1,12 @@
-"""The rows that need only an NBD export, and so apply to every system."""
+"""The rows that apply to every system."""
 
 import dataclasses
+import json
+import statistics
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from bench.commands import Guest
+from bench.commands import Guest, make_command, run_command, time_call
 from bench.floors import Floors
 from bench.report import Figure
 from bench.systems import COPY_COUNT, NEIGHBOUR_BYTES, System, measure_core_count
@@ -14,6 +16,7 @@ PERCENTILES = {"p50": "p50_us", "p99": "p99_us", "p99.9": "p999_us", "max": "max
 PEAK_DEPTH = 128
 PEAK_CONNECTION_COUNT = 3
 PEAK_LOAD = f"--connections {PEAK_CONNECTION_COUNT} --depth {PEAK_DEPTH} --distribution uniform"
+SNAPSHOT_COUNT = 5
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,10 +31,10 @@ class LoadRun:
         return self.guest.run_load(f"{arguments} --duration {self.duration_s} --seed {self.seed}")
 
 
-def make_latency_figures(label: str, statistics: Any, floor: dict[str, float]) -> Iterator[Figure]:
+def make_latency_figures(label: str, latencies: Any, floor: dict[str, float]) -> Iterator[Figure]:
     for name, key in PERCENTILES.items():
-        yield Figure(f"{label}, {name} (µs)", statistics[key], floor.get(key))
-    yield Figure(f"{label}, worst 1 s p99 (µs)", statistics["worst_second_p99_us"])
+        yield Figure(f"{label}, {name} (µs)", latencies[key], floor.get(key))
+    yield Figure(f"{label}, worst 1 s p99 (µs)", latencies["worst_second_p99_us"])
 
 
 def measure_depth_one(run: LoadRun) -> Iterator[Figure]:
@@ -89,6 +92,43 @@ def measure_isolation(run: LoadRun) -> Iterator[Figure]:
     yield Figure("The saturating volume's writes (1/s)", saturating["write"]["per_second"])
 
 
+def measure_snapshots(run: LoadRun) -> Iterator[Figure]:
+    """The durations include the start of each system's CLI."""
+    system, names = run.system, [f"s{index}" for index in range(SNAPSHOT_COUNT)]
+    workload = "--depth 1 --read-rate 0 --distribution uniform"
+    before = run.run_load(workload)["write"]
+    yield Figure("Snapshot command, median (ms)", 1000 * statistics.median(
+        time_call(lambda: system.create_snapshot("database", name)) for name in names))
+    after = run.run_load(workload)["write"]
+    for name in ("p50", "p99"):
+        yield Figure(f"Write at depth 1 after a snapshot, {name} (µs)", after[PERCENTILES[name]],
+                     before[PERCENTILES[name]], "before")
+    yield Figure("Clone command, median (ms)", 1000 * statistics.median(
+        time_call(lambda: system.clone_snapshot("database", name, name)) for name in names))
+    for name in names:
+        system.delete_volume(name)
+        system.delete_snapshot("database", name)
+
+
+def measure_fio(run: LoadRun) -> Iterator[Figure]:
+    """Has no gateway in front of Ceph, but checks no read. So it uses its own volume."""
+    with run.system.export_volume("fio", run.system.volume_bytes) as uri:
+        def run_fio(arguments: str) -> Any:
+            output = run_command(make_command(
+                "fio", f"--name=load {arguments} --refill_buffers --output-format=json",
+                *run.system.get_fio_arguments("fio", uri)))
+            return json.loads(output[output.index("{"):])["jobs"][0]
+
+        run_fio("--rw=write --bs=1m --iodepth=16")
+        run.system.wait_for_copies("fio")
+        for operation in ("read", "write"):
+            for size, depth in (("4k", 1), ("4k", PEAK_DEPTH), ("1m", 16)):
+                job = run_fio(f"--rw=rand{operation} --bs={size} --iodepth={depth} --time_based "
+                              f"--runtime={run.duration_s} --randseed={run.seed}")
+                yield Figure(f"fio, {operation}s of {size} at depth {depth} (1/s)",
+                             job[operation]["iops"])
+
+
 # These share one volume. The rows that write the most run last, so that a fresh store stays fresh.
 LOAD_ROWS: dict[str, Callable[[LoadRun], Iterator[Figure]]] = {
     "reads": measure_reads,
@@ -97,4 +137,6 @@ LOAD_ROWS: dict[str, Callable[[LoadRun], Iterator[Figure]]] = {
     "peak-writes": measure_peak_writes,
     "isolation": measure_isolation,
     "sequential": measure_sequential,
+    "fio": measure_fio,
+    "snapshots": measure_snapshots,
 }

@@ -11,7 +11,7 @@ from bench.commands import DATA_TIMEOUT_S, GIB, MIB, get_statistics
 from bench.floors import Floors
 from bench.load_rows import HEADLINE_WRITE_RATE, make_latency_figures
 from bench.report import Figure
-from bench.systems import HOST_COUNT, NEIGHBOUR_BYTES, Remora
+from bench.systems import HOST_COUNT, NEIGHBOUR_BYTES, Remora, get_cpu_time_s
 from tests.support.waiting import wait_until
 
 THIN_VOLUME_BYTES = 500 * GIB
@@ -58,18 +58,20 @@ def measure_idle_relocation(run: RelocationRun) -> Iterator[Figure]:
     floor = run.floors.measure_copy_mib_per_s()
     with remora.create_guest("idle", remora.volume_bytes) as guest:
         hosts = {f"host{index}" for index in range(HOST_COUNT)}
-        members = remora.run_cli("volume show idle")["members"]
-        destination = min(hosts - {member["host"] for member in members})
-        start_time = time.monotonic()
+        destination = min(hosts - set(remora.run_cli("volume show idle")["replica_hosts"]))
+        pids = remora.list_server_pids()
+        start_cpu_s, start_time = sum(map(get_cpu_time_s, pids)), time.monotonic()
         guest.uri = remora.run_cli(f"volume migrate idle --to {destination}")["nbd_uri"]
         wait_until(lambda: float(remora.run_cli("volume show idle")["locality"]) >= 1,
                    description="a locality of 1", timeout_s=DATA_TIMEOUT_S)
         copy_time_s = time.monotonic() - start_time
+        cpu_time_s = sum(map(get_cpu_time_s, pids)) - start_cpu_s
         members = remora.run_cli("volume show idle")["members"]
     filled_bytes = sum(
         member["filled_bytes"] for member in members if member["host"] == destination)
     yield Figure("Relocation when idle (MiB/s)", filled_bytes / MIB / copy_time_s, floor,
                  "device copy")
+    yield Figure("CPU per relocated GiB, all hosts (s)", cpu_time_s / (filled_bytes / GIB))
 
 
 def measure_pause(run: RelocationRun) -> Iterator[Figure]:
@@ -94,6 +96,8 @@ def measure_read_locality(run: RelocationRun) -> Iterator[Figure]:
         yield Figure("Local reads at resume (%)",
                      100 * result["resume_local_read_count"] / read_count,
                      100 * result["resume_locality"], "chunks copied")
+    if (fraction := result["first_second_local_read_fraction"]) is not None:
+        yield Figure("Local reads in the first second (%)", 100 * fraction)
     after, before = (get_statistics(report, phase)["read"]["p99_us"]
                      for phase in ("after", "before"))
     yield Figure("Read p99 after the copy (µs)", after, before, "before")

@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import dataclasses
 import json
+import os
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -62,6 +63,26 @@ class System(abc.ABC):
     def list_server_pids(self) -> list[int]:
         """The processes on the data path, other than the guest."""
 
+    @abc.abstractmethod
+    def create_snapshot(self, name: str, snapshot: str) -> None:
+        """Runs one command, as do the next three methods."""
+
+    @abc.abstractmethod
+    def clone_snapshot(self, name: str, snapshot: str, clone_name: str) -> None:
+        """The clone shares the snapshot's data."""
+
+    @abc.abstractmethod
+    def delete_snapshot(self, name: str, snapshot: str) -> None:
+        """The snapshot must have no clone."""
+
+    @abc.abstractmethod
+    def delete_volume(self, name: str) -> None:
+        """The volume must be detached."""
+
+    def get_fio_arguments(self, name: str, uri: str) -> list[str]:
+        """Selects fio's most direct engine for the exported volume."""
+        return ["--ioengine=nbd", f"--uri={uri}"]
+
     def wait_for_copies(self, name: str) -> None:
         """Waits for members that fell behind, in a system that acknowledges without them."""
 
@@ -110,6 +131,18 @@ class Remora(System):
     def export_volume(self, name: str, size_bytes: int) -> Iterator[str]:
         yield self.attach_guest(name, size_bytes).uri
         self.run_cli(f"volume detach {name}")
+        self.delete_volume(name)
+
+    def create_snapshot(self, name: str, snapshot: str) -> None:
+        self.run_cli(f"snapshot create {name}@{snapshot}")
+
+    def clone_snapshot(self, name: str, snapshot: str, clone_name: str) -> None:
+        self.run_cli(f"volume clone {name}@{snapshot} {clone_name}")
+
+    def delete_snapshot(self, name: str, snapshot: str) -> None:
+        self.run_cli(f"snapshot delete {name}@{snapshot}")
+
+    def delete_volume(self, name: str) -> None:
         self.run_cli(f"volume delete {name}")
 
     def attach_guest(self, name: str, size_bytes: int, host: str = "host0",
@@ -169,7 +202,24 @@ class Ceph(System):
                 self.gateway_pids.append(pid)
                 yield f"nbd+unix:///?socket={socket_path}"
                 self.gateway_pids.remove(pid)
+        self.delete_volume(name)
+
+    def create_snapshot(self, name: str, snapshot: str) -> None:
+        self._run_rbd(f"snap create rbd/{name}@{snapshot}")
+
+    def clone_snapshot(self, name: str, snapshot: str, clone_name: str) -> None:
+        # Format 2 needs no command that protects the snapshot.
+        self._run_rbd(f"clone rbd/{name}@{snapshot} rbd/{clone_name} --rbd-default-clone-format 2")
+
+    def delete_snapshot(self, name: str, snapshot: str) -> None:
+        self._run_rbd(f"snap remove rbd/{name}@{snapshot}")
+
+    def delete_volume(self, name: str) -> None:
         self._run_rbd(f"remove rbd/{name}")
+
+    def get_fio_arguments(self, name: str, uri: str) -> list[str]:
+        os.environ["CEPH_CONF"] = str(self._get_config_path())  # The engine has no such option.
+        return ["--ioengine=rbd", "--pool=rbd", f"--rbdname={name}"]
 
     def list_server_pids(self) -> list[int]:
         pid_paths = (self.directory / "ceph/run").glob("osd.*.pid")
