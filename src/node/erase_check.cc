@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "metadata/unproven_records.h"
 #include "replication/protocol/replica_evidence.h"
 
 namespace remora {
@@ -19,13 +18,8 @@ struct EraseCheck {
 
 void check_replica(EraseCheck& check, ReplicaId id, const proto::VolumeRecord& record,
                    StatusCallback done) {
-  if (record.has_missing_proof())
-    return done(absl::FailedPreconditionError(metadata::check_record_is_proven(record).message()));
-  if (metadata::find_member(record, id) == nullptr) return done(absl::OkStatus());
-  if (check.required.must_be_unlisted)
-    return done(absl::FailedPreconditionError(fmt::format("volume {} lists it", record.name())));
-  // The volume has no data, and may have no replica that could answer.
-  if (record.opened_epoch() == 0) return done(absl::OkStatus());
+  if (const auto decision = decide_erasure_from_record(record, id, check.required))
+    return done(*decision);
   proto::VolumeRecord others = record;
   others.clear_members();
   for (const proto::Member& member : record.members()) {

@@ -1,18 +1,14 @@
-// Decides whether the other copies of a store's volumes allow erasing it.
+// Collects the records and the evidence with which record/copy_destruction.h decides whether a
+// store may be erased.
 #pragma once
 
 #include <map>
 #include <vector>
 
 #include "replication/protocol/host_context.h"
+#include "replication/record/copy_destruction.h"
 
 namespace remora {
-
-// What a volume must have on other hosts. See check_member_may_be_erased().
-struct Redundancy {
-  int full_copy_count = 0;
-  bool must_be_unlisted = false;  // No number of copies suffices.
-};
 
 // Fails with kFailedPrecondition if one of the host's `replicas` is listed by a volume that lacks
 // the `required` copies on other hosts, or whose answering members visibly lack a write that its

@@ -17,20 +17,18 @@ constexpr Duration kMountTimeout = 10s;
 // A device that hangs while it is opened does not keep its store listed for ever.
 constexpr Duration kOpeningTimeout = 10min;
 
-constexpr Redundancy kEveryWrite{.full_copy_count = 1};
-
 // Returns nothing if only an operator discards such a store.
 std::optional<Redundancy> find_required_redundancy(DefectiveStore::Kind kind) {
   switch (kind) {
     case kMissing:  // It may return intact.
-      return Redundancy{.must_be_unlisted = true};
+      return kRedundancyForMissingStore;
     case kCorrupt:  // A restart makes most of it readable.
     case kLost:
     case kUnverified:  // These may be intact.
-      return Redundancy{.full_copy_count = kCopyCount - 1};
+      return kRedundancyForReadableStore;
     case kDamaged:
     case kRolledBack:  // These cannot serve, and two of them must not wait for each other.
-      return kEveryWrite;
+      return kRedundancyForUnusableStore;
     case kFailed:
       break;
   }
@@ -163,7 +161,7 @@ void StoreReplacer::discard_stores(std::vector<DefectiveStore> stores, bool is_f
         }));
   };
   is_forced ? handle_check(absl::OkStatus())
-            : check_redundancy(store, kEveryWrite, std::move(handle_check));
+            : check_redundancy(store, kRedundancyForUnusableStore, std::move(handle_check));
 }
 
 absl::Status StoreReplacer::readmit_store(const proto::StoreRequest& request) {

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "metadata/generation.h"
 #include "metadata/keys.h"
 #include "metadata/read_transaction.h"
 #include "replication/record/stored_record.h"
@@ -43,8 +42,10 @@ void OrphanCollector::add_removed_replica(const Replica& replica, const proto::T
   candidate.on_deletion = std::move(done);
   candidate.report_time = host_.loop.get_time() + report_delay;
   candidate.required_sequence = get_required_sequence(replica.get_coverage(), /*is_removed=*/true);
-  if (candidate.required_sequence == Sequence() && !candidate.has_lost_writes)
+  if (may_delete_removed_replica_without_evidence(candidate.required_sequence,
+                                                  candidate.has_lost_writes)) {
     return delete_candidate(id, revision);
+  }
   check_candidate(candidate);
 }
 
@@ -135,14 +136,9 @@ void OrphanCollector::collect_deletion_proofs(Candidate& candidate) {
         "is kept; run `remora metadata recover` when all hosts are up",
         stored.record().name(), candidate.info.id);
   }
-  // A recovery may have omitted a volume of an earlier generation, and removals leave markers too.
   auto probe_members = [this, id = candidate.info.id, stored](const auto& result) {
     if (!result.ok() || result->current.at(0).revision != 0) return;
-    const Revision deletion_revision = result->current.at(1).revision;
-    if (deletion_revision <= stored.revision() || metadata::get_generation(deletion_revision) !=
-                                                      metadata::get_generation(stored.revision())) {
-      return;
-    }
+    if (!may_be_deleted_in_etcd(stored, result->current.at(1).revision)) return;
     delete_if_permitted(id, stored.record(), stored.revision(), may_delete_unrecorded_replica);
   };
   host_.key_values.execute(

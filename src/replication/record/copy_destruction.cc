@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/generation.h"
+#include "metadata/unproven_records.h"
 #include "replication/record/stored_record.h"
 #include "store/contract/copy_count.h"
 
@@ -128,11 +129,22 @@ Sequence get_required_sequence(const Coverage& coverage, bool is_removed) {
   return is_removed ? coverage.get_complete_through() : coverage.get_highest_sequence();
 }
 
+bool may_delete_removed_replica_without_evidence(Sequence required_sequence, bool has_lost_writes) {
+  return required_sequence == Sequence() && !has_lost_writes;
+}
+
 bool may_delete_unlisted_replica(EvidenceSpan evidence, Sequence required_sequence) {
   const auto has_its_writes = [&](const auto& copy) {
     return is_complete(copy, required_sequence);
   };
   return count_hosts(evidence, has_its_writes) >= kCopyCount;
+}
+
+// A recovery may have omitted a volume of an earlier generation, and removals leave markers too.
+bool may_be_deleted_in_etcd(const proto::VersionedRecord& stored, Revision last_deletion_revision) {
+  return last_deletion_revision > stored.revision() &&
+         metadata::get_generation(last_deletion_revision) ==
+             metadata::get_generation(stored.revision());
 }
 
 // A member without a replica may never have created it, so only a deletion marker counts. A single
@@ -150,6 +162,18 @@ bool may_reuse_replica(ReplicaId id, const proto::VersionedRecord& stored, Seque
          !has_lost_writes(stored, commit_point, tombstone.last_record()) &&
          !has_lost_writes(stored, commit_point, volume.record) &&
          metadata::get_generation(stored.revision()) == metadata::get_generation(volume.revision);
+}
+
+std::optional<absl::Status> decide_erasure_from_record(const proto::VolumeRecord& record,
+                                                       ReplicaId id, Redundancy required) {
+  if (record.has_missing_proof())
+    return absl::FailedPreconditionError(metadata::check_record_is_proven(record).message());
+  if (metadata::find_member(record, id) == nullptr) return absl::OkStatus();
+  if (required.must_be_unlisted)
+    return absl::FailedPreconditionError(fmt::format("volume {} lists it", record.name()));
+  // The volume has no data, and may have no replica that could answer.
+  if (record.opened_epoch() == 0) return absl::OkStatus();
+  return std::nullopt;
 }
 
 // A full member may have missed writes, so members on all but two hosts must answer too: they have

@@ -9,12 +9,13 @@
 //   removal of a member          three complete full members
 //   ... of an incomplete one     every committed write, three times
 //   deletion of a removed one    three members with all that it has completely
-//   deletion without a record    two deletion markers
+//   deletion without a record    two deletion markers, after a deletion in etcd
 //   format of a defective store  every committed write, and one or two full members
 //
 // The last threshold is lower because such a store is no longer a copy.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "metadata/volume_records.h"
@@ -48,14 +49,35 @@ bool is_replica_unlisted(ReplicaId id, const proto::VersionedRecord& stored,
 // Returns the sequence through which other hosts must be complete before an unlisted replica with
 // `coverage` is deleted. `is_removed` is true if an owner has written its tombstone.
 Sequence get_required_sequence(const Coverage& coverage, bool is_removed);
+// True if a replica with an owner's tombstone needs no evidence: it is complete through no write.
+bool may_delete_removed_replica_without_evidence(Sequence required_sequence, bool has_lost_writes);
 bool may_delete_unlisted_replica(EvidenceSpan evidence, Sequence required_sequence);
+
+// A replica whose volume has no record in etcd needs both of the next two.
+
+// True if etcd's last deletion of any volume may be that of the volume with the record `stored`.
+bool may_be_deleted_in_etcd(const proto::VersionedRecord& stored, Revision last_deletion_revision);
 // `evidence` is from the members of the replica's stored record.
 bool may_delete_unrecorded_replica(EvidenceSpan evidence);
+
 // True if a new member of `volume` may start with the data of the replica `id`, which has
 // `tombstone`. Its committed writes must all belong to the volume's history.
 bool may_reuse_replica(ReplicaId id, const proto::VersionedRecord& stored, Sequence commit_point,
                        const proto::Tombstone& tombstone, const metadata::VersionedVolume& volume);
 
+// What each volume must have on other hosts before a defective store is erased.
+struct Redundancy {
+  int full_copy_count = 0;
+  bool must_be_unlisted = false;  // No number of copies suffices.
+};
+inline constexpr Redundancy kRedundancyForMissingStore{.must_be_unlisted = true};
+inline constexpr Redundancy kRedundancyForReadableStore{.full_copy_count = kCopyCount - 1};
+inline constexpr Redundancy kRedundancyForUnusableStore{.full_copy_count = 1};
+
+// Returns OK or kFailedPrecondition if `record` alone decides whether the replica `id` may be
+// erased with its store, and nullopt if check_member_may_be_erased() must decide.
+std::optional<absl::Status> decide_erasure_from_record(const proto::VolumeRecord& record,
+                                                       ReplicaId id, Redundancy required);
 // Fails with kFailedPrecondition unless a defective store with a member of `record` may be erased.
 // `evidence` is from other hosts. `commit_point` is that member's, or zero if it is unknown.
 absl::Status check_member_may_be_erased(const proto::VolumeRecord& record, EvidenceSpan evidence,

@@ -100,6 +100,49 @@ TEST_F(CopyDestructionTest, ReplicaWithoutARecordNeedsMarkersOnTwoHosts) {
   EXPECT_TRUE(may_delete_unrecorded_replica(evidence));
 }
 
+TEST_F(CopyDestructionTest, AbsentRecordNeedsALaterDeletionInTheSameGeneration) {
+  proto::VersionedRecord stored;
+  stored.set_revision(metadata::tag_revision(1, 5));
+  EXPECT_TRUE(may_be_deleted_in_etcd(stored, metadata::tag_revision(1, 6)));
+  EXPECT_FALSE(may_be_deleted_in_etcd(stored, metadata::tag_revision(1, 5)));
+  EXPECT_FALSE(may_be_deleted_in_etcd(stored, metadata::tag_revision(2, 6)));
+  EXPECT_FALSE(may_be_deleted_in_etcd(stored, 0));
+}
+
+TEST_F(CopyDestructionTest, RemovedReplicaNeedsEvidenceForACompleteOrLostWrite) {
+  Coverage coverage(1);
+  coverage.add_to_all_chunks(Sequence(2));
+  const auto may_delete = [&](bool has_lost_writes) {
+    return may_delete_removed_replica_without_evidence(
+        get_required_sequence(coverage, /*is_removed=*/true), has_lost_writes);
+  };
+  EXPECT_TRUE(may_delete(/*has_lost_writes=*/false));
+  EXPECT_FALSE(may_delete(/*has_lost_writes=*/true));
+  EXPECT_EQ(get_required_sequence(coverage, /*is_removed=*/false), Sequence(2));
+  coverage.add_to_all_chunks(Sequence(1));
+  EXPECT_FALSE(may_delete(/*has_lost_writes=*/false));
+}
+
+TEST_F(CopyDestructionTest, RecordAlonePermitsErasureOnlyOfAnUnlistedOrUnopenedReplica) {
+  using enum absl::StatusCode;
+  list_members({"host0", "host1", "host2"});
+  const auto decide_erasure = [&](ReplicaId id, Redundancy required) {
+    const auto decision = decide_erasure_from_record(record, id, required);
+    return decision ? std::optional(decision->code()) : std::nullopt;
+  };
+  const ReplicaId listed_id(1);
+  const ReplicaId unlisted_id(9);
+  EXPECT_EQ(decide_erasure(listed_id, kRedundancyForUnusableStore), std::nullopt);
+  EXPECT_EQ(decide_erasure(listed_id, kRedundancyForMissingStore), kFailedPrecondition);
+  EXPECT_EQ(decide_erasure(unlisted_id, kRedundancyForMissingStore), kOk);
+  record.set_opened_epoch(0);
+  EXPECT_EQ(decide_erasure(listed_id, kRedundancyForReadableStore), kOk);
+  EXPECT_EQ(decide_erasure(listed_id, kRedundancyForMissingStore), kFailedPrecondition);
+  record.mutable_missing_proof()->set_source_epoch(1);
+  EXPECT_EQ(decide_erasure(listed_id, kRedundancyForReadableStore), kFailedPrecondition);
+  EXPECT_EQ(decide_erasure(unlisted_id, kRedundancyForUnusableStore), kFailedPrecondition);
+}
+
 TEST_F(CopyDestructionTest, ReplicaIsReusedOnlyIfItsWritesBelongToTheVolume) {
   list_members({"host0", "host1", "host2"});
   proto::VersionedRecord stored;
