@@ -111,7 +111,7 @@ void EtcdWatch::handle_response(const etcdserverpb::WatchResponse& response) {
         fmt::format("etcd is at the earlier revision {}", response.header().revision())));
     return;
   }
-  backoff_.reset();
+  backoff_.reset_delay();
   if (std::exchange(is_interrupted_, false)) spdlog::info("watch of {} has resumed", prefix_);
 
   // Before 3.4.25 a notification may overtake an event (issue 15220), so only its successor

@@ -2,8 +2,8 @@
 
 #include "etcd/etcd_client.h"
 #include "etcd_api/rpc.pb.h"
+#include "io/backoff.h"
 #include "io/key_value_store.h"
-#include "metadata/backoff.h"
 
 namespace remora {
 
@@ -50,7 +50,7 @@ class EtcdWatch final : public KeyValueStore::Watch {
   int burst_message_count_ = 0;
   EtcdClient::CallId stream_id_ = 0;
   bool is_interrupted_ = false;  // An interruption is logged once.
-  metadata::Backoff backoff_;
+  Backoff backoff_ = kEtcdBackoff;
   Timer retry_timer_;
   Timer suspension_timer_;
   Lifetime attempt_lifetime_;

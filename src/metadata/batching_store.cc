@@ -113,7 +113,7 @@ void BatchingStore::RequestQueue::finish_batch(std::vector<Request> batch,
                                                const absl::StatusOr<TransactionResult>& result) {
   --in_flight_count_;
   if (result.ok()) {
-    backoff_.reset();
+    backoff_.reset_delay();
     backoff_timer_.cancel();
   } else if (!backoff_timer_.is_running()) {
     backoff_timer_.start(backoff_.draw_delay(loop_), [this] { send_batch(); });

@@ -3,8 +3,8 @@
 #include <deque>
 #include <vector>
 
+#include "io/backoff.h"
 #include "io/key_value_store.h"
-#include "metadata/backoff.h"
 
 namespace remora::metadata {
 
@@ -71,7 +71,7 @@ class BatchingStore final : public KeyValueStore {
     KeyValueStore& store_;
     std::deque<Request> requests_;
     int in_flight_count_ = 0;
-    Backoff backoff_;
+    Backoff backoff_ = kEtcdBackoff;
     Timer timer_;
     Timer backoff_timer_;
     Lifetime lifetime_;

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/status_macros.h"
+#include "io/backoff.h"
 #include "network/tls_network.h"
 #include "rpc/call_failure.h"
 
@@ -162,7 +163,8 @@ absl::Status PlacementClient::retry_while_unavailable(
   const Instant deadline = reactor_->get_time() + retry_period_;
   bool may_be_applied = false;
   ErrorOutcome outcome = ErrorOutcome::kUnstated;
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
+  while (true) {
     std::vector<std::string> causes;
     bool has_reply = false;
     bool has_version_mismatch = false;
@@ -189,7 +191,7 @@ absl::Status PlacementClient::retry_while_unavailable(
                                    : make_unreachable_error(causes, has_version_mismatch),
                          outcome);
     }
-    std::this_thread::sleep_for(delay);
+    std::this_thread::sleep_for(backoff.take_delay());
   }
 }
 

@@ -8,6 +8,7 @@
 #include "cli/libvirt/domain_metadata.h"
 #include "cli/libvirt/guest_exit.h"
 #include "cli/libvirt/parallel_volumes.h"
+#include "io/backoff.h"
 
 namespace remora::cli {
 namespace {
@@ -15,9 +16,10 @@ namespace {
 // Repeats `attempt` with exponential backoff. Returns its last error once `qemu` has exited.
 absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt,
                               Duration max_delay = 10s) {
-  for (Duration delay = 25ms;; delay = std::min(delay * 2, max_delay)) {
+  Backoff backoff(25ms, max_delay);
+  while (true) {
     absl::Status status = attempt();
-    if (status.ok() || qemu.wait_for_exit(delay)) return status;
+    if (status.ok() || qemu.wait_for_exit(backoff.take_delay())) return status;
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/status_macros.h"
 #include "frontend/exporter/connection_keeper.h"
+#include "io/backoff.h"
 #include "network/sockets.h"
 #include "os/process.h"
 #include "os/subprocess.h"
@@ -141,8 +142,8 @@ void KeeperSupervisor::run_thread() {
   pthread_setname_np(pthread_self(), "keeper-monitor");
   std::unique_lock lock(mutex_);
   condition_.wait(lock, [this] { return is_keeper_required_ || is_stopping_; });
-  for (Duration delay = kMinRestartDelay; !is_stopping_;
-       delay = std::min(2 * delay, kMaxRestartDelay)) {
+  Backoff backoff(kMinRestartDelay, kMaxRestartDelay);
+  while (!is_stopping_) {
     lock.unlock();
     const Clock::time_point start_time = Clock::now();
     if (const absl::StatusOr<FileDescriptor> channel = start_keeper(); channel.ok()) {
@@ -157,9 +158,9 @@ void KeeperSupervisor::run_thread() {
                     std::string(channel.status().message()));
       finish_start_attempt();
     }
-    if (Clock::now() - start_time > kMaxRestartDelay) delay = kMinRestartDelay;
+    if (Clock::now() - start_time > kMaxRestartDelay) backoff.reset_delay();
     lock.lock();
-    condition_.wait_for(lock, delay, [this] { return is_stopping_; });
+    condition_.wait_for(lock, backoff.take_delay(), [this] { return is_stopping_; });
   }
 }
 

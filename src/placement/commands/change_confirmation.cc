@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "io/backoff.h"
 #include "metadata/generation.h"
 #include "proto/peer.pb.h"
 #include "replication/record/witnesses.h"
@@ -16,8 +17,7 @@ namespace {
 constexpr Duration kConfirmationTimeout = 10s;
 constexpr Duration kBaseTimeout = 3s;  // The change must begin before the command's deadline.
 constexpr Duration kCallTimeout = 3s;
-constexpr Duration kMinRetryDelay = 2ms;
-constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Backoff kRetryBackoff(2ms, 500ms);
 constexpr int kMinHostCount = kCopyCount - 1;  // etcd has the third copy.
 
 // Addresses differ between runs, and the first member's error is reported.
@@ -45,7 +45,7 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
           rpc::make_aborted_error(rpc::kConfirmationPending, member.host() + " has not answered");
     }
     for (const proto::Member& member : volume_.record.members()) {
-      call_member(member, kMinRetryDelay);
+      call_member(member, kRetryBackoff);
     }
   }
 
@@ -65,12 +65,12 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
         [done = std::move(done)](const auto& response) mutable { done(response.status()); });
   }
 
-  void call_member(const proto::Member& member, Duration retry_delay) {
+  void call_member(const proto::Member& member, Backoff backoff) {
     called_hosts_.insert(member.host());
-    request_confirmation(
-        member, [self = shared_from_this(), &member, retry_delay](const absl::Status& status) {
-          self->handle_reply(member, status, retry_delay);
-        });
+    request_confirmation(member,
+                         [self = shared_from_this(), &member, backoff](const absl::Status& status) {
+                           self->handle_reply(member, status, backoff);
+                         });
   }
 
   // Returns the address of the volume's marker in a store of a host that has not been called.
@@ -108,7 +108,7 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     });
   }
 
-  void handle_reply(const proto::Member& member, const absl::Status& status, Duration retry_delay) {
+  void handle_reply(const proto::Member& member, const absl::Status& status, Backoff backoff) {
     if (!done_ || !is_calling_members_) return;
     if (status.ok()) {
       unconfirmed_members_.erase(&member);
@@ -128,10 +128,10 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     }
     if (status.ok()) return;
     if (!is_deletion()) fail_if_deleted();
-    context_.loop.start_timer(context_.loop.get_time() + retry_delay,
-                              lifetime_.guard([self = shared_from_this(), &member, retry_delay] {
-                                self->call_member(member,
-                                                  std::min(2 * retry_delay, kMaxRetryDelay));
+    const Instant retry_time = context_.loop.get_time() + backoff.take_delay();
+    context_.loop.start_timer(retry_time,
+                              lifetime_.guard([self = shared_from_this(), &member, backoff] {
+                                self->call_member(member, backoff);
                               }));
   }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/backoff.h"
+
 namespace remora::placement {
 namespace {
 
@@ -135,9 +137,7 @@ void MemberTracker::exclude_failing_host(const HostView& host, Instant now) {
 }
 
 Instant MemberTracker::start_exclusion(Instant now) {
-  const Instant deadline = now + replacement_delay_ * (1 << exclusion_count_);
-  exclusion_count_ = std::min(exclusion_count_ + 1, kMaxExclusionDoublings);
-  return deadline;
+  return now + advance_backoff(exclusion_count_, replacement_delay_, kMaxExclusionDoublings);
 }
 
 }  // namespace remora::placement

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "io/backoff.h"
 #include "metadata/unproven_records.h"
 #include "placement/control/volume_condition.h"
 #include "replication/record/record_changes.h"
@@ -23,13 +24,6 @@ constexpr Duration kMinRetryDelay = 25ms;
 constexpr int kMaxRetryDoublings = 6;
 constexpr Duration kMinReattachDelay = 2s;
 constexpr int kMaxReattachDoublings = 8;
-
-// Returns the delay after `attempt_count` attempts, and counts another.
-Duration advance_backoff(int& attempt_count, Duration min_delay, int max_doublings) {
-  const Duration delay = min_delay * (1 << attempt_count);
-  attempt_count = std::min(attempt_count + 1, max_doublings);
-  return delay;
-}
 
 bool is_reachable(const proto::Member& member, const HostTable& hosts) {
   return hosts.get_host(member.host()).can_serve(member);

@@ -9,9 +9,6 @@
 namespace remora {
 namespace {
 
-// By then an owner has sent most replicas a heartbeat, which shows that they are listed.
-constexpr Duration kFirstCheckDelay = 3s;
-constexpr Duration kMaxCheckDelay = 60s;
 constexpr Duration kReportDelay = 2s;
 // The first check collects the replicas of a deleted volume.
 constexpr int kUnrecordedWarningCount = 2;
@@ -23,8 +20,9 @@ void OrphanCollector::add_candidate(const Replica& replica) {
       replica.get_info().id,
       Candidate{replica.get_info(), load_record(replica), replica.get_commit_point(),
                 get_required_sequence(replica.get_coverage(), /*is_removed=*/false)});
-  if (std::exchange(check_delay_, kFirstCheckDelay) != kFirstCheckDelay || !timer_.is_running())
-    timer_.start(check_delay_, [this] { check_candidates(); });
+  if (backoff_.is_at_min_delay() && timer_.is_running()) return;
+  backoff_.reset_delay();
+  timer_.start(kFirstCheckDelay, [this] { check_candidates(); });
 }
 
 void OrphanCollector::add_removed_replica(const Replica& replica, const proto::Tombstone& tombstone,
@@ -65,8 +63,7 @@ OrphanCollector::Retention OrphanCollector::get_retention(ReplicaId id) const {
 void OrphanCollector::check_candidates() {
   if (candidates_.empty()) return;
   for (const auto& [id, candidate] : candidates_) check_candidate(candidate);
-  timer_.start(check_delay_, [this] { check_candidates(); });
-  check_delay_ = std::min(2 * check_delay_, kMaxCheckDelay);
+  timer_.start(backoff_.take_delay(), [this] { check_candidates(); });
 }
 
 void OrphanCollector::check_candidate(const Candidate& candidate) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "io/backoff.h"
 #include "replication/protocol/replica_evidence.h"
 
 namespace remora {
@@ -38,6 +39,10 @@ class OrphanCollector {
   bool is_reusable(ReplicaId id) const;  // As of the last check.
 
  private:
+  // By then an owner has sent most replicas a heartbeat, which shows that they are listed.
+  static constexpr Duration kFirstCheckDelay = 3s;
+  static constexpr Duration kMaxCheckDelay = 60s;
+
   struct Candidate {
     ReplicaInfo info;
     proto::VersionedRecord stored_record;
@@ -66,7 +71,7 @@ class OrphanCollector {
   HostContext& host_;
   DeleteCallback delete_replica_;
   std::map<ReplicaId, Candidate> candidates_;
-  Duration check_delay_{};
+  Backoff backoff_{kFirstCheckDelay, kMaxCheckDelay};
   Timer timer_;
   Lifetime lifetime_;
 };
