@@ -1,4 +1,4 @@
-// The commands and options of remora-bench, which docs/bench.md describes.
+// The commands and options of remora-bench, which docs/remora-bench.md describes.
 #pragma once
 
 #include <functional>

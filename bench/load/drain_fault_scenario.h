@@ -1,4 +1,4 @@
-// `fault --shape`: a member or the owner's disk fails during a drain. See docs/bench.md.
+// `fault --shape`: a member or the owner's disk fails during a drain. See docs/remora-bench.md.
 #pragma once
 
 #include "bench/load/drain_scenario.h"

@@ -1,4 +1,4 @@
-// `drain`: drains a host while its VMs run, and migrates them away. See docs/bench.md.
+// `drain`: drains a host while its VMs run, and migrates them away. See docs/remora-bench.md.
 #pragma once
 
 #include "bench/load/dev_cluster.h"

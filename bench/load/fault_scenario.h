@@ -1,4 +1,4 @@
-// `fault`: measures what a guest sees when a host of a dev cluster fails. See docs/bench.md.
+// `fault`: measures what a guest sees when a host of a dev cluster fails. See docs/remora-bench.md.
 #pragma once
 
 #include <string>

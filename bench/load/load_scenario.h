@@ -1,4 +1,4 @@
-// `load` and `verify`: a plain workload on an existing export. See docs/bench.md.
+// `load` and `verify`: a plain workload on an existing export. See docs/remora-bench.md.
 #pragma once
 
 #include <string>

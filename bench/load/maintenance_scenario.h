@@ -1,4 +1,4 @@
-// `maintenance`: patches a dev cluster's hosts with `remora host patch`. See docs/bench.md.
+// `maintenance`: patches a dev cluster's hosts with `remora host patch`. See docs/remora-bench.md.
 #pragma once
 
 #include "bench/load/migration.h"

@@ -1,4 +1,4 @@
-// `migrate`: moves running VMs around the cluster. See docs/bench.md.
+// `migrate`: moves running VMs around the cluster. See docs/remora-bench.md.
 #pragma once
 
 #include <string>

@@ -26,7 +26,7 @@ struct Statistics {
   std::chrono::nanoseconds max_latency{0};
 
   void merge(const Statistics& other);
-  // One element of `guests` in docs/bench.md.
+  // One element of `guests` in docs/remora-bench.md.
   Json summarize(Seconds duration) const;
 };
 

@@ -1,4 +1,4 @@
-// Renders the JSON report of docs/bench.md for people.
+// Renders the JSON report of docs/remora-bench.md for people.
 #pragma once
 
 #include <string>

@@ -23,7 +23,7 @@ inline constexpr uint64_t kMaxRequestBytes = kMiB;
 enum class Operation : uint8_t { kRead, kWrite, kDiscard, kFlush };
 enum class Distribution : uint8_t { kZipf, kUniform, kSequential };
 
-// docs/bench.md describes these options.
+// docs/remora-bench.md describes these options.
 struct WorkloadOptions {
   double write_rate = 20'000;
   double read_rate = 1'000;
