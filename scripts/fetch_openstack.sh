@@ -19,6 +19,13 @@ umask 022
 mkdir -p "$archives/partial"
 apt-get install -qq --yes --download-only --no-install-recommends -o Debug::NoLocking=true \
   -o "Dir::Cache=$work_directory" -o "APT::Sandbox::User=$(id --user --name)" "${packages[@]}"
-for archive in "$archives"/*.deb; do dpkg-deb --extract "$archive" "$root"; done
+# The sandbox overlays only /usr, into which Debian 12 has merged these directories.
+for directory in bin lib sbin; do
+  mkdir -p "$root/usr/$directory"
+  ln -s "usr/$directory" "$root/$directory"
+done
+for archive in "$archives"/*.deb; do
+  dpkg-deb --fsys-tarfile "$archive" | tar --extract --keep-directory-symlink --directory "$root"
+done
 /usr/bin/python3 -W ignore -m compileall -q -j 4 -s "$root" -p / "$root/usr/lib/python3"
 mv "$root" $output_directory
