@@ -25,8 +25,9 @@ CHECKPOINT_WAIT_S = 12  # Above StoreOptions::checkpoint_delay.
 class PatternGuest(Guest):
     """Writes sectors that compress well, and that differ by volume, offset and write."""
 
-    def __init__(self, cluster: Cluster, name: str, size_bytes: int = VOLUME_BYTES) -> None:
-        super().__init__(Volume(cluster, name, size_bytes))
+    def __init__(self, cluster: Cluster, name: str, size_bytes: int = VOLUME_BYTES,
+                 parent: str | None = None) -> None:
+        super().__init__(Volume(cluster, name, size_bytes, parent=parent))
         self._write_count = 0
 
     def write_pattern(self, offset: int, length: int) -> None:
