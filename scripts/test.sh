@@ -51,6 +51,7 @@ list_lanes() {
 }
 
 scripts/install_packages.sh build guest libvirt package test
+[[ " ${stages[*]} " != *" integration "* ]] || scripts/fetch_minio.sh
 if ((${#targets[@]} > 0)); then
   cmake --preset release --log-level=WARNING >/dev/null
   cmake --build build/release -- --quiet "${targets[@]}"

@@ -17,6 +17,7 @@ from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "snapshot-streams.md"
+MINIO_DIRECTORY = Path(__file__).parents[2] / "build" / "minio" / "bin"
 
 
 def make_command(cluster, arguments):
@@ -183,12 +184,13 @@ def remote_environment(request, tmp_path):
         yield environment | {"RCLONE_CONFIG_BACKUPS_TYPE": "alias",
                              "RCLONE_CONFIG_BACKUPS_REMOTE": str(tmp_path / "objects")}
         return
-    if shutil.which("minio") is None:
-        pytest.skip("minio is not installed; Debian 12 has no package of it")
+    minio = shutil.which("minio", path=f"{MINIO_DIRECTORY}:{os.environ['PATH']}")
+    if minio is None:
+        pytest.skip("minio is not installed; see scripts/fetch_minio.sh")
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     with subprocess.Popen(
-            ["minio", "server", "--quiet", "--address", address, "--console-address", "127.0.0.1:0",
+            [minio, "server", "--quiet", "--address", address, "--console-address", "127.0.0.1:0",
              tmp_path / "objects"],
             env=environment | {"MINIO_ROOT_USER": "test", "MINIO_ROOT_PASSWORD": "test-secret",
                                "MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}) as server:
@@ -197,8 +199,9 @@ def remote_environment(request, tmp_path):
                 "TYPE": "s3", "PROVIDER": "Minio", "ENDPOINT": f"http://{address}",
                 "ENV_AUTH": "false", "ACCESS_KEY_ID": "test",
                 "SECRET_ACCESS_KEY": "test-secret"}.items()}
-            wait_until(lambda: subprocess.run(["rclone", "mkdir", "backups:remora"],
-                                              env=environment).returncode == 0,
+            # Without the limits, one attempt before the server is ready backs off for a minute.
+            command = "rclone mkdir backups:remora --retries 1 --low-level-retries 1".split()
+            wait_until(lambda: subprocess.run(command, env=environment).returncode == 0,
                        description="the S3 server")
             yield environment
         finally:
