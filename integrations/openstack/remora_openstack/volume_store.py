@@ -109,9 +109,15 @@ class VolumeStore:
         `connected_hosts` has the host of each of Cinder's connections to the volume. Another host
         means a live migration, which the hook prepares.
         """
-        if (set(connected_hosts) <= {host}
-                and self._cli.run_command("volume", "show", name)["owner"] is None):
+        if not set(connected_hosts) <= {host}:
+            return
+        try:
             self._cli.run_command("volume", "attach", name, f"--host={host}")
+        except CommandError as error:
+            # After a transient error, an owner may be the result of this unfinished command.
+            if (error.code != "failed_precondition"
+                    or self._cli.run_command("volume", "show", name)["owner"] is None):
+                raise
 
     def disconnect_host(self, name: str, host: str, connected_hosts: Sequence[str]) -> None:
         """Fences the host of the last connection, as in an evacuation.
