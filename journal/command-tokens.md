@@ -52,3 +52,10 @@ without etcd, so any finite reserve only moves the wait to a later migration. Tw
 record that is more than one handover ahead of etcd's is how a takeover recognizes an etcd that has lost data, and with an unbounded
 chain it proves nothing. That check is worth more than two switchovers of one volume within one etcd write, which no hypervisor issues:
 its preparation already waits for etcd.
+
+## An idle token while the leader key is vacant
+
+An integration test failed once under load: the first command after a recovery reported "the command expired before it reached etcd".
+My first guess was that the new etcd had given the leader key its former revision, but revisions include the generation.
+An instance continues to lead while its key is vacant, after an outage of etcd or a recovery. A new grant waits for the key's claim,
+but an idle token still matched the key's last known revision, and was used although it had ended. It is now reused only under a current lease.

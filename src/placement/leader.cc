@@ -38,7 +38,8 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                 [this](const std::string& volume, auto done) {
                   read_current_volume(context_, volume, std::move(done));
                 }),
-      tokens_(loop, store_, std::bind_front(&LeaderElection::get_key_revision, &election)),
+      tokens_(loop, store_, std::bind_front(&LeaderElection::get_key_revision, &election),
+              std::bind_front(&LeaderElection::get_leased_revision, &election)),
       overcommit_(hosts_, monitor_, catalog_, options.max_overcommit),
       context_{loop, store_, hosts_, monitor_, catalog_, events, arrivals_, tokens_, overcommit_},
       reconciler_(context_, options.host_replacement_delay, options.step_interval),

@@ -18,8 +18,9 @@ std::shared_ptr<CommandTokens::Slot> CommandTokens::allocate_slot(CommandDeadlin
   if (index == slots_.size()) slots_.emplace_back();
   slots_[index] = std::make_shared<Slot>(loop_, deadline);
   slots_[index]->token.set_slot_index(index);
+  // An idle token has ended if the leader key is vacant. A new grant waits for the key's claim.
   if (const auto idle = idle_tokens_.extract(index);
-      idle && idle.mapped().leader_revision() == get_leader_revision_())
+      idle && idle.mapped().leader_revision() == get_leased_revision_())
     slots_[index]->token = idle.mapped();
   return slots_[index];
 }

@@ -14,8 +14,13 @@ namespace remora::placement {
 // the end of the term ends the tokens.
 class CommandTokens {
  public:
-  CommandTokens(EventLoop& loop, KeyValueStore& store, Callback<Revision()> get_leader_revision)
-      : loop_(loop), store_(store), get_leader_revision_(std::move(get_leader_revision)) {}
+  // The callbacks are LeaderElection's get_key_revision() and get_leased_revision().
+  CommandTokens(EventLoop& loop, KeyValueStore& store, Callback<Revision()> get_leader_revision,
+                Callback<Revision()> get_leased_revision)
+      : loop_(loop),
+        store_(store),
+        get_leader_revision_(std::move(get_leader_revision)),
+        get_leased_revision_(std::move(get_leased_revision)) {}
 
   // Calls send(token, reply), unless etcd grants no token before `deadline`. `done` receives what
   // `reply` does, but an error only after an attempt to revoke the token.
@@ -72,6 +77,7 @@ class CommandTokens {
   EventLoop& loop_;
   KeyValueStore& store_;
   Callback<Revision()> get_leader_revision_;
+  Callback<Revision()> get_leased_revision_;
   std::vector<std::shared_ptr<Slot>> slots_;           // By index. Null if free.
   std::map<size_t, proto::CommandToken> idle_tokens_;  // Still valid, by free index.
   Lifetime lifetime_;
