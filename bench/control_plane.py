@@ -12,28 +12,21 @@ import shutil
 import signal
 import subprocess
 import time
-import urllib.parse
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from bench.commands import BenchmarkError, make_command, run_command, run_remora
+from bench.fleet.observation import COMMAND_REPETITIONS, SORTED_VOLUMES_QUERY, read_cpu_time_s
 from tests.support.monitoring import fetch_text
 from tests.support.waiting import wait_until
 
 Report = dict[str, Any]
-COMMAND_REPETITIONS = 5
-SORTED_VOLUMES_QUERY = urllib.parse.urlencode({"request": '{"order":{"key":"KEY_COPIES"}}'})
 MEMORY_COPY_TIME_S = 0.5
 DRAINED_HOST_SHARE = 0.06
 ABSENT_HOST_SHARE = 0.01
 ETCD_PORT = 17398
-
-
-def read_cpu_time_s(stat_path: Path) -> float:
-    fields = stat_path.read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def time_call_ms(function: Callable[..., object], *arguments: object) -> float:

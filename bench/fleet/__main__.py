@@ -36,7 +36,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench.fleet", description=__doc__)
     parser.add_argument("directory", type=Path, help="for configurations, sockets and logs")
     parser.add_argument("--build", type=Path, default=Path("build/release"), metavar="DIR")
-    parser.add_argument("--data-mib", type=int, default=3, help="written range of each volume")
+    parser.add_argument("--data-kib", type=int, default=3072, help="written range of each volume")
     steps = parser.add_subparsers(required=True, metavar="STEP")
 
     def add_step(name: str, run_step: Callable[[Machine, argparse.Namespace], None],
@@ -48,9 +48,13 @@ def parse_options() -> argparse.Namespace:
             step.add_argument("--duration", type=float, default=duration_s, metavar="SECONDS")
         return step
 
+    add_step("issue", daemons.issue_credentials).add_argument("hosts", nargs="+", metavar="HOST")
     join_hosts = add_step("join-hosts", daemons.join_hosts)
     join_hosts.add_argument("hosts", nargs="+", metavar="HOST")
     join_hosts.add_argument("--domain", required=True)
+    join_hosts.add_argument("--zone")
+    join_hosts.add_argument("--credentials", type=Path, required=True, metavar="DIR",
+                            help="a copy of the directory `credentials` that `issue` wrote")
     join_hosts.add_argument("--capacity", required=True, metavar="SIZE")
     for step in [join_hosts, add_step("join-control", daemons.join_control)]:
         step.add_argument("--authority", type=Path, required=True, metavar="DIR",
@@ -60,8 +64,9 @@ def parse_options() -> argparse.Namespace:
     add_step("start", volumes.start_machine)
     add_step("kill", daemons.kill_daemons).add_argument(
         "--leaders", action="store_true", help="only a leader of etcd or of placement")
-    add_step("create", volumes.create_volumes).add_argument(
-        "--volumes-per-host", type=int, default=48)
+    create = add_step("create", volumes.create_volumes)
+    create.add_argument("--volumes-per-host", type=int, default=48)
+    create.add_argument("--concurrency", type=int, default=8, help="commands on this machine")
     add_step("fill", volumes.fill_volumes)
     add_guest_options(add_step("guests", hypervisor.run_guests, duration_s=30))
     add_step("return", volumes.return_volumes).add_argument(
@@ -73,6 +78,8 @@ def parse_options() -> argparse.Namespace:
                  add_step("check-histories", volumes.check_histories)]:
         step.add_argument("--volume-index", type=int, default=1000, help="new for each recording")
     add_step("measure", observation.measure_daemons, duration_s=10)
+    add_step("commands", observation.time_commands).add_argument(
+        "--host", required=True, help="for the filters of `volume list`")
     add_step("health", observation.watch_health, duration_s=0).add_argument(
         "--host-count", type=int, default=0, help="also wait for this many hosts")
     options = parser.parse_args()

@@ -50,10 +50,12 @@ class Daemon:
                 env=os.environ | (self._read_etcd_environment() if is_etcd else {}))
         self.config_path.with_suffix(".pid").write_text(str(process.pid))
 
+    def get_http_url(self) -> str:
+        return f"http://{tomllib.loads(self.config_path.read_text())['http_address']}"
+
     def fetch_metrics(self) -> dict[str, float]:
         if self.kind != "etcd":
-            config = tomllib.loads(self.config_path.read_text())
-            return fetch_metrics(f"http://{config['http_address']}")
+            return fetch_metrics(self.get_http_url())
         environment = self._read_etcd_environment()
         context = ssl.create_default_context(cafile=environment["ETCD_TRUSTED_CA_FILE"])
         context.load_cert_chain(environment["ETCD_CERT_FILE"], environment["ETCD_KEY_FILE"])
@@ -91,13 +93,18 @@ def kill_daemons(machine: Machine, options: argparse.Namespace) -> None:
     machine.record_sample("killed_daemon_count", len(pids))
 
 
-def join_daemon(machine: Machine, subject: str, arguments: str, *suffix: object) -> None:
-    """`subject` is the arguments of `cluster issue`, such as `host host7`."""
-    words = subject.split()
-    with tempfile.TemporaryDirectory() as credentials:
-        machine.run_remora(f"cluster issue {subject} --output", credentials)
-        run_remora(machine.remora_path, f"join {words[0]}", credentials, *arguments.split(),
-                   *suffix, "--user", getpass.getuser(), "--cluster", machine.directory / words[-1])
+def join_daemon(machine: Machine, kind: str, credentials: Path, arguments: str,
+                *suffix: object) -> None:
+    """The daemon's directory gets the name of `credentials`."""
+    run_remora(machine.remora_path, f"join {kind}", credentials, *arguments.split(), *suffix,
+               "--user", getpass.getuser(), "--cluster", machine.directory / credentials.name)
+
+
+def issue_credentials(machine: Machine, options: argparse.Namespace) -> None:
+    """Writes the hosts' credentials to `credentials`. Run it on one machine of `join-control`."""
+    for name in options.hosts:
+        machine.run_remora(f"cluster issue host {name} --output",
+                           machine.directory / "credentials" / name)
 
 
 def join_control(machine: Machine, options: argparse.Namespace) -> None:
@@ -110,7 +117,10 @@ def join_control(machine: Machine, options: argparse.Namespace) -> None:
                                         "--max-overcommit", "1000000"])]:
         for endpoint in config[f"{kind}_endpoints"]:
             if endpoint.startswith(f"{options.ip}:"):
-                join_daemon(machine, kind, f"--address {endpoint}", *suffix)
+                with tempfile.TemporaryDirectory() as directory:
+                    credentials = Path(directory, kind)
+                    machine.run_remora(f"cluster issue {kind} --output", credentials)
+                    join_daemon(machine, kind, credentials, f"--address {endpoint}", *suffix)
                 start_daemons(machine)
 
 
@@ -118,8 +128,9 @@ def join_hosts(machine: Machine, options: argparse.Namespace) -> None:
     """Sets up this machine's hosts."""
     shutil.copytree(options.authority, machine.administrator_directory)
     for port, name in enumerate(options.hosts, FIRST_HOST_PORT):
-        join_daemon(machine, f"host {name}",
+        join_daemon(machine, "host", options.credentials / name,
                     f"--address {options.ip}:{port} --capacity {options.capacity} "
                     f"--http-address {options.ip}:{port + HTTP_PORT_OFFSET}",
                     "--domain", options.domain, "--data-directory", options.data_directory / name,
-                    "--runtime-directory", machine.directory / name / "run")
+                    "--runtime-directory", machine.directory / name / "run",
+                    *(["--zone", options.zone] if options.zone else []))

@@ -33,6 +33,7 @@ class Hypervisor:
         self._end_time = self._load_time + options.duration
         self._executor = ThreadPoolExecutor(MAX_GUEST_COUNT)
         self._guests: dict[str, tuple[Future[None], Event]] = {}
+        self._expected_volumes = self._list_expected_volumes()
 
     def run_guests(self) -> None:
         volumes = sorted(self._host.list_owned_volumes(), key=parse_volume_name)
@@ -42,9 +43,29 @@ class Hypervisor:
             self._drain_host(volumes)
         while time.time() + 2 * ARRIVAL_POLL_INTERVAL_S < self._end_time:
             time.sleep(ARRIVAL_POLL_INTERVAL_S * random.uniform(0.5, 1.5))
-            self._start_guests(self._host.list_owned_volumes(), has_migrated=True)
+            if self._is_guest_expected():
+                self._start_guests(self._host.list_owned_volumes(), has_migrated=True)
         for guest, _ in self._guests.values():
             guest.result()
+
+    def _is_guest_expected(self) -> bool:
+        """Saves the other hosts from scraping their metrics, which list all their volumes."""
+        return any(volume not in self._guests for volume in self._expected_volumes)
+
+    def _list_expected_volumes(self) -> list[str]:
+        """Returns the running VMs that will migrate here from the host of their creation."""
+        options = self._options
+        volumes = [f"{host}-{index}" for host in options.drain
+                   for index in range(options.guests_per_host + 1)]
+        return [volume for volume in volumes if self._has_running_guest(volume)
+                and self._choose_destination(volume) == self._host.name]
+
+    def _choose_destination(self, volume: str) -> str:
+        return str(random.Random(volume).choice(self._options.destinations))
+
+    def _has_running_guest(self, volume: str) -> bool:
+        return (parse_volume_name(volume)[1] < self._options.guests_per_host
+                or self._is_database(volume))
 
     def _is_database(self, volume: str) -> bool:
         home_host, index = parse_volume_name(volume)
@@ -52,8 +73,7 @@ class Hypervisor:
 
     def _start_guests(self, volumes: list[str], has_migrated: bool) -> None:
         for volume in set(volumes) - set(self._guests):
-            if (parse_volume_name(volume)[1] < self._options.guests_per_host
-                    or self._is_database(volume)):
+            if self._has_running_guest(volume):
                 stop_event = Event()
                 guest = self._executor.submit(self._run_guest, volume, stop_event, has_migrated)
                 self._guests[volume] = guest, stop_event
@@ -89,7 +109,7 @@ class Hypervisor:
             command = make_command(
                 self._machine.bench_path,
                 f"load --json --quiet --polling off --timeout {RETRY_TIMEOUT_S} {workload} "
-                f"--length {options.data_mib}MiB --seed {random.getrandbits(31)}",
+                f"--length {options.data_kib}KiB --seed {random.getrandbits(31)}",
                 "--uri", uri, "--state", state_path,
                 *([] if state_path.exists() else ["--prefill"]))
             sleep_until(self._load_time - random.random())
@@ -112,7 +132,7 @@ class Hypervisor:
     def _drain_host(self, volumes: list[str]) -> None:
         self._machine.run_remora(f"host drain {self._host.name}")
         for volume in volumes:
-            self._migrate_guest(volume, random.Random(volume).choice(self._options.destinations))
+            self._migrate_guest(volume, self._choose_destination(volume))
         self._machine.record_sample("evacuated_s", time.time() - self._load_time)
         self._machine.run_remora(f"host drain {self._host.name} --wait")
         self._machine.record_sample("drained_s", time.time() - self._load_time)

@@ -23,9 +23,11 @@ PERMANENT_ERROR_CODES = ("not_found", "permission_denied")
 Item = TypeVar("Item")
 
 
-def run_in_parallel(function: Callable[[Item], object], items: Iterable[Item]) -> None:
+def run_in_parallel(function: Callable[[Item], object], items: Iterable[Item],
+                    thread_count: int | None = None) -> None:
+    """By default each item has a thread."""
     item_list = list(items)
-    with ThreadPoolExecutor(max(len(item_list), 1)) as executor:
+    with ThreadPoolExecutor(thread_count or max(len(item_list), 1)) as executor:
         list(executor.map(function, item_list))
 
 

@@ -1,6 +1,7 @@
 """Steps that visit each volume of a machine's hosts."""
 
 import argparse
+import itertools
 import json
 import random
 import subprocess
@@ -20,6 +21,7 @@ from tests.support.waiting import wait_until
 
 MIN_SIZE_GIB = 50
 MAX_SIZE_GIB = 500
+TAKEOVERS_PER_HOST = 8
 
 
 def parse_volume_name(volume: str) -> tuple[str, int]:
@@ -33,12 +35,24 @@ def attach_volume(machine: Machine, host: Host, volume: str) -> str:
     return str(reply["nbd_uri"])
 
 
-def visit_volumes(machine: Machine, visit: Callable[[Host, str, Path], None]) -> None:
-    """Calls visit(host, volume, state_path) for each attached volume, on one thread per host."""
+def visit_volumes(machine: Machine, visit: Callable[[Host, str], None]) -> None:
+    """Calls visit(host, volume) for each attached volume, on one thread per host."""
     def visit_host(host: Host) -> None:
+        for volume in host.list_owned_volumes():
+            visit(host, volume)
+
+    run_in_parallel(visit_host, machine.list_hosts())
+
+
+def visit_sockets(machine: Machine, visit: Callable[[str, Path], None]) -> None:
+    """Calls visit(uri, state_path) for each attached volume, and sends no command."""
+    def visit_host(host: Host) -> None:
+        # A migration's source keeps the socket for a moment.
+        wait_until(lambda: len(host.list_socket_uris()) == len(host.list_owned_volumes()),
+                   description=f"{host.name} to have one socket for each volume")
         with tempfile.TemporaryDirectory() as directory:
-            for volume in host.list_owned_volumes():
-                visit(host, volume, Path(directory, volume))
+            for index, uri in enumerate(host.list_socket_uris()):
+                visit(uri, Path(directory, str(index)))
 
     run_in_parallel(visit_host, machine.list_hosts())
 
@@ -58,53 +72,56 @@ def start_machine(machine: Machine, options: argparse.Namespace) -> None:
 
 def create_volumes(machine: Machine, options: argparse.Namespace) -> None:
     """Creates and attaches empty volumes of 50 to 500 GiB, with log-uniform sizes."""
-    def create_on_host(host: Host) -> None:
-        for volume in (f"{host.name}-{index}" for index in range(options.volumes_per_host)):
-            factor = (MAX_SIZE_GIB / MIN_SIZE_GIB) ** random.Random(volume).random()
-            with machine.record_duration_ms("create_ms"):
-                machine.run_remora(f"volume create {volume} --host {host.name} "
-                                   f"--size {round(MIN_SIZE_GIB * factor)}GiB")
-            with machine.record_duration_ms("attach_ms"):
-                attach_volume(machine, host, volume)
+    def create_volume(item: tuple[int, Host]) -> None:
+        index, host = item
+        volume = f"{host.name}-{index}"
+        factor = (MAX_SIZE_GIB / MIN_SIZE_GIB) ** random.Random(volume).random()
+        with machine.record_duration_ms("create_ms"):
+            machine.run_remora(f"volume create {volume} --host {host.name} "
+                               f"--size {round(MIN_SIZE_GIB * factor)}GiB")
+        with machine.record_duration_ms("attach_ms"):
+            attach_volume(machine, host, volume)
 
-    run_in_parallel(create_on_host, machine.list_hosts())
+    items = itertools.product(range(options.volumes_per_host), machine.list_hosts())
+    run_in_parallel(create_volume, items, options.concurrency)
 
 
 def fill_volumes(machine: Machine, options: argparse.Namespace) -> None:
-    """Writes the first --data-mib of each volume, and suspends its VM."""
-    def fill_volume(host: Host, volume: str, state_path: Path) -> None:
-        uri = attach_volume(machine, host, volume)
+    """Writes the first --data-kib of each volume, and suspends its VM."""
+    def fill_volume(uri: str, state_path: Path) -> None:
         run_command(make_command(
             machine.bench_path, "load --quiet --prefill --duration 0 --no-read-back --polling off",
-            "--length", f"{options.data_mib}MiB", "--uri", uri, "--state", state_path))
+            "--length", f"{options.data_kib}KiB", "--uri", uri, "--state", state_path))
         write_state(uri, state_path, options.start_time)
         machine.record_sample("filled_volume_count")
 
-    visit_volumes(machine, fill_volume)
+    visit_sockets(machine, fill_volume)
 
 
 def verify_volumes(machine: Machine, options: argparse.Namespace) -> None:
     """Compares each volume with its VM's expected content, and some volumes' copies."""
-    def verify_volume(host: Host, volume: str, state_path: Path) -> None:
-        uri = attach_volume(machine, host, volume)
+    def verify_content(uri: str, state_path: Path) -> None:
         suspension_time = read_state(uri, state_path)
         # A rollback to an earlier suspension is consistent in itself, and shows only here.
         machine.record_sample(f"vm_count_suspended_at_{suspension_time}")
         if suspension_time != 0:
             report = json.loads(run_command(make_command(
                 machine.bench_path, "verify --json --quiet --polling off",
-                "--length", f"{options.data_mib}MiB", "--uri", uri, "--state", state_path)))
+                "--length", f"{options.data_kib}KiB", "--uri", uri, "--state", state_path)))
             machine.record_sample("wrong_read_count", report["wrong_read_count"])
+
+    def compare_copies(_host: Host, volume: str) -> None:
         if parse_volume_name(volume)[1] < options.compared_volumes_per_host:
             result = machine.run_remora(f"volume verify {volume}")
             machine.record_sample("equal_copy_count", len(result["hosts"]))
 
-    visit_volumes(machine, verify_volume)
+    visit_sockets(machine, verify_content)
+    visit_volumes(machine, compare_copies)
 
 
 def return_volumes(machine: Machine, options: argparse.Namespace) -> None:
     """Migrates each volume back to the host on which it was created."""
-    def return_volume(host: Host, volume: str, _: Path) -> None:
+    def return_volume(host: Host, volume: str) -> None:
         home_host, _index = parse_volume_name(volume)
         if home_host != host.name and home_host not in options.lost:
             with machine.record_duration_ms("unprepared_migrate_ms"):
@@ -124,9 +141,8 @@ def replace_lost_hosts(machine: Machine, options: argparse.Namespace) -> None:
                        if not host["is_up"]}
 
     def replace_host(name: str) -> None:
-        run_in_parallel(take_over_volume, volumes_by_host[name])
+        run_in_parallel(take_over_volume, volumes_by_host[name], TAKEOVERS_PER_HOST)
         with machine.record_duration_ms("remove_ms"):
-            # Its certificate was issued from the lost machine's copy of the authority.
             machine.run_remora(f"host remove {name} --keep-credentials")
 
     def take_over_volume(volume: str) -> None:
@@ -140,7 +156,7 @@ def replace_lost_hosts(machine: Machine, options: argparse.Namespace) -> None:
 def run_history_client(machine: Machine, host: Host, options: argparse.Namespace, name: str,
                        *arguments: str) -> None:
     uri = attach_volume(machine, host, f"{host.name}-{options.volume_index}")
-    subprocess.run([sys.executable, "-m", "tests.faults.client", uri, str(options.data_mib << 20),
+    subprocess.run([sys.executable, "-m", "tests.faults.client", uri, str(options.data_kib << 10),
                     host.directory / f"{name}-{options.volume_index}.jsonl", *arguments],
                    check=True)
 

@@ -22,7 +22,7 @@ def run_step(root, arguments, machine_indexes=range(HOST_COUNT + 1)):
     """Returns the sums of the samples. Machine 0 runs etcd and the placement service."""
     processes = [subprocess.Popen(
         [sys.executable, "-m", "bench.fleet", root / str(index), "--build", BUILD_DIRECTORY,
-         "--data-mib", "1", *arguments.format(index=index).split()],
+         "--data-kib", "1024", *arguments.format(index=index).split()],
         cwd=Path(__file__).parents[2], stdout=subprocess.PIPE) for index in machine_indexes]
     outputs = [process.communicate()[0] for process in processes]
     assert [process.returncode for process in processes] == [0] * len(processes)
@@ -42,8 +42,10 @@ def root():
         options = f"--authority {root}/authority --ip {network}.{{index}} --data-directory {root}"
         try:
             run_step(root, f"join-control {options}", [0])
+            host_indexes = range(1, HOST_COUNT + 1)
+            run_step(root, "issue " + " ".join(f"host{index}" for index in host_indexes), [0])
             run_step(root, "join-hosts host{index} --domain rack{index} --capacity 64MiB "
-                     + options, range(1, HOST_COUNT + 1))
+                     f"--credentials {root}/0/credentials {options}", host_indexes)
             run_step(root, "start")
             run_step(root, f"health --host-count {HOST_COUNT}", [0])
             yield root
@@ -68,3 +70,4 @@ def test_every_volume_is_checked_after_a_restart_and_a_drain(root):
     assert verification["equal_copy_count"] >= 3 * volume_count
     assert verification["vm_count_suspended_at_1"] == volume_count - HOST_COUNT
     assert run_step(root, "measure --duration 0.1")["node_socket_count"] > 0
+    assert "page_volumes_ms" in run_step(root, "commands --host host2", [0])
