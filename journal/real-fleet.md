@@ -85,3 +85,17 @@ run 1, with one step in flight beside commands, and 1.12 times in run 2, with ei
 - 600 clients that create and attach volumes without pause get 550 volumes/s, at about 0.5 s per command and with no failure.
 - When the placement service starts, 600 command sockets reconnect at once, and it rejects hundreds beyond its 512 pending handshakes. They retry.
 - A restart logs about 60,000 warnings that a member's store is not open yet.
+
+# 1,800 real daemons
+
+## Question
+
+With simulated hosts, 108 drains saturated the harness before the leader, and `metadata recover` never finished at full size. One machine cannot hold 1,800 daemons
+with 250,000 attached volumes: six such daemons use 0.07 cores each while idle. So, on separate machines:
+
+1. Do `prepare-migration`, the leader's thread and the uninvolved guests hold their targets during 108 drains?
+2. Do a host's sockets and memory stay within 1.5 times those at 200 hosts?
+3. Do all volumes serve within 60 s of a power cut, and does `metadata recover` take under five minutes?
+4. Is every read right through a lost machine, a partitioned domain and both leaders' deaths during the drains?
+
+The 200 hosts of question 2 run first. Their processor use decides how few machines can hold 1,800.

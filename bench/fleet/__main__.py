@@ -19,7 +19,7 @@ from bench.fleet.machine import Machine, sleep_until
 
 def add_guest_options(step: argparse.ArgumentParser) -> None:
     for name, description in [("--databases", "each also runs a database"),
-                              ("--drain", "drained when the load starts"),
+                              ("--drain", "drained during the load"),
                               ("--destinations", "each migration goes to one of them, at random"),
                               ("--lost", "will be destroyed, so their VMs start anew")]:
         step.add_argument(name, nargs="*", default=[], metavar="HOST", help=description)
@@ -29,6 +29,10 @@ def add_guest_options(step: argparse.ArgumentParser) -> None:
     step.add_argument("--database-workload", default="--write-rate 2000 --read-rate 100")
     step.add_argument("--preparation-time", type=float, default=5, metavar="SECONDS",
                       help="from --start-time to the load")
+    step.add_argument("--drain-delay", type=float, default=0, metavar="SECONDS",
+                      help="from the load's start to the drains")
+    step.add_argument("--poll-interval", type=float, default=2, metavar="SECONDS",
+                      help="at which a destination looks for arriving VMs")
     step.add_argument("--memory-copy-time", type=float, default=0.5, metavar="SECONDS")
 
 

@@ -20,8 +20,9 @@ from bench.fleet.machine import RETRY_TIMEOUT_S, Host, Machine, run_in_parallel,
 from bench.fleet.suspension import clear_state, read_state, write_state
 from bench.fleet.volumes import attach_volume, parse_volume_name
 
-ARRIVAL_POLL_INTERVAL_S = 2
 MAX_GUEST_COUNT = 64
+# A shorter interval has too few requests for a p99.
+MIN_INTERVAL_S = 0.5
 
 
 class Hypervisor:
@@ -30,6 +31,7 @@ class Hypervisor:
         self._host = host
         self._options = options
         self._load_time = options.start_time + options.preparation_time
+        self._drain_time = self._load_time + options.drain_delay
         self._end_time = self._load_time + options.duration
         self._executor = ThreadPoolExecutor(MAX_GUEST_COUNT)
         self._guests: dict[str, tuple[Future[None], Event]] = {}
@@ -38,11 +40,11 @@ class Hypervisor:
     def run_guests(self) -> None:
         volumes = sorted(self._host.list_owned_volumes(), key=parse_volume_name)
         self._start_guests(volumes, has_migrated=False)
-        sleep_until(self._load_time)
+        sleep_until(self._drain_time)
         if self._host.name in self._options.drain:
             self._drain_host(volumes)
-        while time.time() + 2 * ARRIVAL_POLL_INTERVAL_S < self._end_time:
-            time.sleep(ARRIVAL_POLL_INTERVAL_S * random.uniform(0.5, 1.5))
+        while time.time() + 2 * self._options.poll_interval < self._end_time:
+            time.sleep(self._options.poll_interval * random.uniform(0.5, 1.5))
             if self._is_guest_expected():
                 self._start_guests(self._host.list_owned_volumes(), has_migrated=True)
         for guest, _ in self._guests.values():
@@ -114,8 +116,22 @@ class Hypervisor:
                 *([] if state_path.exists() else ["--prefill"]))
             sleep_until(self._load_time - random.random())
             with run_interactive_load(command) as report:
+                offset_s = time.time() - self._drain_time
                 stop_event.wait(self._end_time + random.random() - time.time())
         self._record_report(group, report)
+        if self._is_database(volume):
+            self._record_timeline(report, offset_s)
+
+    def _record_timeline(self, report: Any, offset_s: float) -> None:
+        """Records each second's p99, at its time since the drains' start."""
+        for entry in report["timeline"]:
+            if entry["phase"] != "load" or entry["duration_s"] < MIN_INTERVAL_S:
+                continue
+            offset_s += entry["duration_s"]
+            self._machine.record_sample("timeline_time_s", offset_s)
+            for operation in ["write", "read"]:
+                self._machine.record_sample(f"timeline_{operation}_p99_us",
+                                            entry["guests"]["database"][operation]["p99_us"] or 0)
 
     def _record_report(self, group: str, report: Any) -> None:
         record_sample = self._machine.record_sample
@@ -133,9 +149,9 @@ class Hypervisor:
         self._machine.run_remora(f"host drain {self._host.name}")
         for volume in volumes:
             self._migrate_guest(volume, self._choose_destination(volume))
-        self._machine.record_sample("evacuated_s", time.time() - self._load_time)
+        self._machine.record_sample("evacuated_s", time.time() - self._drain_time)
         self._machine.run_remora(f"host drain {self._host.name} --wait")
-        self._machine.record_sample("drained_s", time.time() - self._load_time)
+        self._machine.record_sample("drained_s", time.time() - self._drain_time)
 
     def _migrate_guest(self, volume: str, destination: str) -> None:
         machine = self._machine
