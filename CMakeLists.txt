@@ -45,11 +45,14 @@ add_subdirectory(src/config)
 add_subdirectory(src/http)
 add_subdirectory(src/monitoring)
 
+# What the commands do, apart from parsing and printing. These libraries block.
+add_subdirectory(src/client)
+add_subdirectory(src/libvirt)
+
 # The programs `remorad` and `remora`.
 add_subdirectory(src/daemon)
 add_subdirectory(src/cli/client)
 add_subdirectory(src/cli/patch)
-add_subdirectory(src/cli/libvirt)
 add_subdirectory(src/cli/setup)
 add_subdirectory(src/cli/dev)
 add_subdirectory(src/cli)

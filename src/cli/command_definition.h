@@ -9,7 +9,7 @@
 #include <functional>
 #include <string>
 
-#include "cli/client/placement_client.h"
+#include "client/placement_client.h"
 #include "config/config_file.h"
 #include "metadata/names.h"
 #include "os/command_output.h"

@@ -14,8 +14,7 @@
 #include "cli/command_definition.h"
 #include "cli/dev_command_line.h"
 #include "cli/host_command_line.h"
-#include "cli/libvirt/hot_plug.h"
-#include "cli/libvirt/libvirt_hook.h"
+#include "cli/libvirt_command_line.h"
 #include "cli/metadata_commands.h"
 #include "cli/setup_command_line.h"
 #include "cli/snapshot_command_line.h"
@@ -40,8 +39,7 @@ struct Arguments : CommonArguments {
   EventArguments events;
   TopArguments top;
   DevArguments dev;
-  LibvirtHookArguments libvirt_hook;
-  HotPlugArguments hot_plug;
+  LibvirtArguments libvirt;
 };
 
 void add_status_command(CLI::App& app, Arguments& arguments) {
@@ -86,54 +84,6 @@ void add_events_command(CLI::App& app, Arguments& arguments) {
   add_parsed_option(command, "--limit", "N", events.limit, parse_count,
                     "Show the newest N events (default 100)")
       ->check(CLI::Range(1, 1'000'000));
-}
-
-void add_libvirt_directory_options(CLI::App& command, LibvirtDirectories& directories) {
-  command
-      .add_option(
-          "--link-directory", directories.link_directory,
-          "Where the disks' socket paths start (default " + directories.link_directory + ")")
-      ->type_name("DIR");
-  command
-      .add_option(
-          "--pid-directory", directories.pid_directory,
-          "Holds libvirt's pid file of each domain (default " + directories.pid_directory + ")")
-      ->type_name("DIR");
-}
-
-void add_libvirt_hook_command(CLI::App& app, Arguments& arguments) {
-  LibvirtHookArguments& hook = arguments.libvirt_hook;
-  CLI::App& command =
-      add_command(app, arguments, "libvirt-hook",
-                  "Attach, migrate or detach a domain's volumes; libvirt runs it",
-                  [&] { return run_libvirt_hook(arguments.get_directory_or_default(), hook); });
-  command.add_option("OPERATION", hook.operation, "The hook's operation; the XML is on stdin")
-      ->type_name("")
-      ->check(CLI::IsMember({"migrate", "restore", "prepare", "started", "release", "record"}))
-      ->required();
-  add_libvirt_directory_options(command, hook);
-  add_parsed_option(command, "--start-timeout", "SECONDS", hook.start_timeout, parse_seconds,
-                    "How long a domain's start waits for the daemon and the cluster (default 90)");
-}
-
-void add_domain_commands(CLI::App& app, Arguments& arguments) {
-  CLI::App& group = *app.add_subcommand("domain", "Change the volumes of a running libvirt domain");
-  HotPlugArguments& hot_plug = arguments.hot_plug;
-  const auto add_domain_command = [&](const char* name, auto run, const char* description) {
-    CLI::App& command = add_command(group, arguments, name, description, [&, run] {
-      return run(arguments.get_directory_or_default(), hot_plug);
-    });
-    command.add_option("DOMAIN", hot_plug.domain_name, "The domain's name")
-        ->type_name("")
-        ->required();
-    add_parsed_option(command, "VOLUME", "", hot_plug.volume, parse_volume_name, "The volume")
-        ->required();
-    add_libvirt_directory_options(command, hot_plug);
-  };
-  add_domain_command("add-volume", add_domain_volume,
-                     "Attach a volume for a domain, before `virsh attach-device`");
-  add_domain_command("remove-volume", remove_domain_volume,
-                     "Detach a domain's volume, after `virsh detach-device`");
 }
 
 // The daemon keeps this process's pid, and what its supervisor has passed to it.
@@ -238,8 +188,7 @@ std::variant<Invocation, int> parse_command_line(int argument_count, const char*
     add_metadata_commands(app, *values);
     add_daemon_commands(app, *values);
     add_store_commands(app, *values);
-    add_libvirt_hook_command(app, *values);
-    add_domain_commands(app, *values);
+    add_libvirt_commands(app, *values, values->libvirt);
   }
 
   // A parse that fails may not have reached --json.

@@ -16,11 +16,11 @@ struct VolumeCommandArguments {
   SalvageArguments salvage;
 };
 
-// Defines `remora volume`. `common` and `arguments` outlive the commands.
 // The options that `volume list` and `top` share.
 void add_listing_options(CLI::App& command, std::vector<std::string>& label_selectors,
                          bool& shows_allocated_bytes);
 
+// Defines `remora volume`. `common` and `arguments` outlive the commands.
 void add_volume_commands(CLI::App& app, CommonArguments& common, VolumeCommandArguments& arguments);
 
 }  // namespace remora::cli

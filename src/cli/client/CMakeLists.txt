@@ -1,3 +1,2 @@
 # zlib and zstd are linked through remora_store.
-remora_library(cli_client DEPENDS remora_backup remora_config remora_nbd remora_network remora_recovery
-               TEST_DEPENDS remora_cli_dev)
+remora_library(cli_client DEPENDS remora_client remora_recovery TEST_DEPENDS remora_cli_dev)

@@ -1,7 +1,7 @@
 // The `remora copies` commands. docs/cli.md lists their JSON fields.
 #pragma once
 
-#include "cli/client/placement_client.h"
+#include "client/placement_client.h"
 #include "os/command_output.h"
 
 namespace remora::cli {

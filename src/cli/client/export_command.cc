@@ -1,12 +1,12 @@
 #include "cli/client/export_command.h"
 
 #include "backup/export_job.h"
-#include "cli/client/cluster_access.h"
 #include "cli/client/export_checksum.h"
 #include "cli/client/image_commands.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/qcow2_writer.h"
 #include "cli/client/raw_writer.h"
+#include "client/cluster_access.h"
 #include "metadata/names.h"
 #include "metadata/snapshots.h"
 #include "network/tls_network.h"

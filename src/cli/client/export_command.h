@@ -1,7 +1,7 @@
 // `remora volume export`. See docs/backup.md.
 #pragma once
 
-#include "cli/client/placement_client.h"
+#include "client/placement_client.h"
 #include "os/command_output.h"
 
 namespace remora::cli {

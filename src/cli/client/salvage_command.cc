@@ -2,11 +2,11 @@
 
 #include <absl/strings/str_join.h>
 
-#include "cli/client/cluster_access.h"
 #include "cli/client/image_commands.h"
-#include "cli/client/nbd_writer.h"
 #include "cli/client/progress_bar.h"
 #include "cli/client/volume_commands.h"
+#include "client/cluster_access.h"
+#include "client/nbd_writer.h"
 #include "config/sizes.h"
 #include "metadata/snapshots.h"
 #include "os/interrupt.h"

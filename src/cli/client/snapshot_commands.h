@@ -1,7 +1,7 @@
 // `remora snapshot` and `remora volume rollback`.
 #pragma once
 
-#include "cli/client/placement_client.h"
+#include "client/placement_client.h"
 #include "os/command_output.h"
 #include "proto/snapshots.pb.h"
 

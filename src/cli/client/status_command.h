@@ -1,7 +1,7 @@
 // `remora status`. docs/cli.md lists its JSON fields.
 #pragma once
 
-#include "cli/client/placement_client.h"
+#include "client/placement_client.h"
 #include "os/command_output.h"
 
 namespace remora::cli {

@@ -5,10 +5,10 @@
 #include <functional>
 
 #include "backup/stream_rules.h"
-#include "cli/client/cluster_access.h"
 #include "cli/client/image_commands.h"
-#include "cli/client/nbd_writer.h"
 #include "cli/client/snapshot_commands.h"
+#include "client/cluster_access.h"
+#include "client/nbd_writer.h"
 #include "config/sizes.h"
 #include "metadata/clones.h"
 #include "os/interrupt.h"

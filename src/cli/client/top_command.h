@@ -1,7 +1,7 @@
 // `remora top`. docs/monitoring.md describes its output.
 #pragma once
 
-#include "cli/client/placement_client.h"
+#include "client/placement_client.h"
 #include "os/command_output.h"
 
 namespace remora::cli {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/client/placement_client.h"
+#include "client/placement_client.h"
 #include "os/command_output.h"
 
 namespace remora::cli {

@@ -5,8 +5,8 @@
 
 #include "base/status_macros.h"
 #include "base/thread_cores.h"
-#include "cli/client/placement_client.h"
 #include "cli/setup/authority_directory.h"
+#include "client/placement_client.h"
 #include "os/disk_completion_core.h"
 #include "os/files.h"
 #include "os/supervision.h"

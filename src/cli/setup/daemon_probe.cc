@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "base/status_macros.h"
-#include "cli/client/placement_client.h"
 #include "cli/setup/etcd_certificate_probe.h"
+#include "client/placement_client.h"
 #include "etcd/access_control.h"
 #include "etcd/etcd_store.h"
 #include "metadata/encoding.h"

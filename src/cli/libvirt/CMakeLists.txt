@@ -1,4 +1,0 @@
-remora_library(cli_libvirt DEPENDS remora_cli_client remora_frontend)
-# Static, since a shared library would delay every command's start.
-find_library(PUGIXML_LIBRARY libpugixml.a REQUIRED)
-target_link_libraries(remora_cli_libvirt PRIVATE ${PUGIXML_LIBRARY})

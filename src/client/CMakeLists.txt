@@ -1,0 +1,1 @@
+remora_library(client DEPENDS remora_backup remora_config remora_nbd remora_network)

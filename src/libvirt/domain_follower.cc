@@ -1,0 +1,155 @@
+#include "libvirt/domain_follower.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "io/backoff.h"
+#include "libvirt/domain_metadata.h"
+#include "libvirt/guest_exit.h"
+#include "libvirt/parallel_volumes.h"
+
+namespace remora::libvirt {
+namespace {
+
+// Repeats `attempt` with exponential backoff. Returns its last error once `qemu` has exited.
+absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt,
+                              Duration max_delay = 10s) {
+  Backoff backoff(25ms, max_delay);
+  while (true) {
+    absl::Status status = attempt();
+    if (status.ok() || qemu.wait_for_exit(backoff.take_delay())) return status;
+  }
+}
+
+// Polls, because a command that waited for the migration would occupy one of libvirtd's threads.
+void wait_for_memory_copy(const StartedDomain& started) {
+  constexpr Duration kPollInterval = 25ms;
+  do {
+    const auto status = started.virsh.get_domain_status(started.domain.name);
+    if (!status.ok() || (status->incoming_phase != IncomingPhase::kCopyingMemory &&
+                         status->incoming_phase != IncomingPhase::kCopyingStorage)) {
+      return;
+    }
+  } while (!started.qemu.wait_for_exit(kPollInterval));
+}
+
+// NBD does not show that the guest runs, and the source may die or resume instead of releasing.
+// Fails while one of `ids` is a prepared destination. A domain may arrive paused, and run later.
+absl::Status complete_incoming_migration(const StartedDomain& started, const AttachmentIds& ids,
+                                         bool must_switch_over) {
+  std::once_flag kill_flag;
+  const auto complete_volume = [&](PlacementClient& client,
+                                   const std::string& volume) -> absl::Status {
+    if (must_switch_over && complete_migration(client, volume, started.host, ids.at(volume)).ok())
+      return absl::OkStatus();
+    const auto attachments = list_attachments(client, volume);
+    if (!attachments.ok())
+      return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
+    if (is_attachment(attachments->destination(), ids.at(volume)))
+      return absl::UnavailableError(fmt::format("volume {} has not switched over", volume));
+    // This instance can never write. Its release returns the other volumes to the source.
+    if (is_attachment(attachments->owner(), started.links.get_source_attachment_id(volume)) &&
+        attachments->owner().domain().is_running()) {
+      std::call_once(kill_flag, [&] {
+        started.virsh.log_kill_reason(started.domain.name, volume, KillReason::kSourceKeptVolume)
+            .IgnoreError();
+        started.qemu.kill().IgnoreError();
+      });
+    }
+    return absl::OkStatus();
+  };
+  return run_for_each_volume(started.cluster_directory, started.domain.volumes, complete_volume);
+}
+
+// Once the source has stopped, no volume's writes depend on another, which may have been detached.
+absl::Status remove_incoming_lists(const StartedDomain& started) {
+  const std::set<std::string>& volumes = started.domain.volumes;
+  const auto has_list = [&](const std::string& volume) {
+    return started.links.has_incoming_list(volume);
+  };
+  if (std::ranges::none_of(volumes, has_list)) return absl::OkStatus();
+  const auto check_source = [&](PlacementClient& client,
+                                const std::string& volume) -> absl::Status {
+    const auto attachments = list_attachments(client, volume);
+    if (!attachments.ok())
+      return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
+    if (is_attachment(attachments->owner(), started.links.get_source_attachment_id(volume)) ||
+        attachments->has_running_takeover() || may_have_vm(attachments->source())) {
+      return absl::UnavailableError(fmt::format("the source may still use volume {}", volume));
+    }
+    return absl::OkStatus();
+  };
+  REMORA_RETURN_IF_ERROR(run_for_each_volume(started.cluster_directory, volumes, check_source));
+  // The links may belong to the domain's next instance.
+  if (started.qemu.wait_for_exit(0s)) return absl::OkStatus();
+  for (const std::string& volume : volumes) started.links.remove_incoming_list(volume);
+  return absl::OkStatus();
+}
+
+AttachmentIds list_linked_ids(const LibvirtLinks& links) {
+  AttachmentIds ids;
+  for (const std::string& volume : links.list_claimed_volumes()) {
+    if (const uint64_t id = links.get_attachment_id(volume)) ids[volume] = id;
+  }
+  return ids;
+}
+
+absl::StatusOr<AttachmentIds> read_no_writer_ids(const AttachmentIds& /*attachment_ids*/) {
+  return AttachmentIds();
+}
+
+}  // namespace
+
+// Concurrent writers need no lock: the last write is followed by a comparison with the links.
+absl::Status write_metadata(const StartedDomain& started, const WriterIdReader& read_writer_ids) {
+  while (true) {
+    const AttachmentIds ids = list_linked_ids(started.links);
+    REMORA_ASSIGN_OR_RETURN(const AttachmentIds writer_ids, read_writer_ids(ids));
+    if (started.qemu.wait_for_exit(0s)) return absl::AbortedError("the domain's QEMU has exited");
+    REMORA_RETURN_IF_ERROR(
+        started.virsh.set_metadata(started.domain.uuid, format_metadata(ids, writer_ids)));
+    if (list_linked_ids(started.links) == ids) return absl::OkStatus();
+  }
+}
+
+// `virsh metadata` waits for libvirt's job, so it usually precedes the user's next command.
+absl::Status follow_domain_start(const StartedDomain& started) {
+  const LibvirtDomain& domain = started.domain;
+  const Process& qemu = started.qemu;
+  wait_for_memory_copy(started);
+  AttachmentIds ids;
+  bool has_source = false;
+  for (const std::string& volume : domain.volumes) {
+    ids[volume] = started.links.get_attachment_id(volume);
+    has_source |= started.links.get_source_attachment_id(volume) != 0;
+  }
+  if (has_source) {
+    REMORA_RETURN_IF_ERROR(
+        retry_until_exit(qemu, [&] { return write_metadata(started, read_no_writer_ids); }));
+    bool has_nbd_guest_run = false;
+    const auto complete_volumes = [&] {
+      if (!has_nbd_guest_run && !domain.nbd_sockets.empty())
+        has_nbd_guest_run =
+            started.virsh.get_domain_state(domain.uuid).value_or("").starts_with("running");
+      return complete_incoming_migration(started, ids, has_nbd_guest_run);
+    };
+    REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, complete_volumes, /*max_delay=*/1s));
+  }
+  const auto write_writer_ids = [&]() -> absl::Status {
+    absl::Status read_status;
+    REMORA_RETURN_IF_ERROR(write_metadata(
+        started, [&](const AttachmentIds& linked_ids) -> absl::StatusOr<AttachmentIds> {
+          auto writer_ids = read_previous_writer_ids(started.cluster_directory, linked_ids);
+          read_status = writer_ids.status();
+          if (has_source) return writer_ids;
+          return writer_ids.value_or(AttachmentIds());
+        }));
+    return read_status;
+  };
+  REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, write_writer_ids));
+  return retry_until_exit(qemu, [&] { return remove_incoming_lists(started); });
+}
+
+}  // namespace remora::libvirt

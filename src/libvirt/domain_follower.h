@@ -1,0 +1,33 @@
+// libvirt has no hook at the end of a start or of an incoming migration, so a background process
+// finishes them.
+#pragma once
+
+#include <functional>
+
+#include "libvirt/libvirt_links.h"
+#include "libvirt/libvirt_xml.h"
+#include "libvirt/virsh_proxy.h"
+#include "os/process.h"
+
+namespace remora::libvirt {
+
+struct StartedDomain {
+  std::filesystem::path cluster_directory;
+  std::string host;
+  const LibvirtDomain& domain;
+  const LibvirtLinks& links;
+  const Process& qemu;
+  const VirshProxy& virsh;
+};
+
+using WriterIdReader = std::function<absl::StatusOr<AttachmentIds>(const AttachmentIds&)>;
+
+// Names the attachments of all linked volumes in the domain's metadata, with their previous
+// writers.
+absl::Status write_metadata(const StartedDomain& started, const WriterIdReader& read_writer_ids);
+
+// Sets the domain's metadata. After a migration, it also completes the switchovers once the guest
+// runs, and kills QEMU if the source has kept a volume. Returns when that is done, or QEMU exits.
+absl::Status follow_domain_start(const StartedDomain& started);
+
+}  // namespace remora::libvirt

@@ -1,0 +1,68 @@
+#include "libvirt/domain_release.h"
+
+#include <chrono>
+#include <thread>
+
+#include "libvirt/background_process.h"
+
+namespace remora::libvirt {
+namespace {
+
+using enum GuestExit::Attempt;
+
+// Longer than QEMU takes to reconnect to a restarted daemon.
+constexpr Duration kRetryPeriod = 3s;
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kBackgroundRetryInterval = 500ms;
+
+absl::Status release_with_retries(GuestExit& guest_exit, const std::set<std::string>& volumes) {
+  const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (guest_exit.release_volumes(volumes, kEarly).ok()) return absl::OkStatus();
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  return guest_exit.release_volumes(volumes, kLast);
+}
+
+// Holds the locks during the attempt, so that no domain starts with these volumes meanwhile.
+absl::Status release_pending_volumes(GuestExit& guest_exit, const LibvirtLinks& links,
+                                     const std::set<std::string>& volumes) {
+  std::set<std::string> pending_volumes;
+  std::vector<FileDescriptor> locks;
+  for (const std::string& volume : volumes) {
+    if (auto lock = links.lock_pending_release(volume)) {
+      pending_volumes.insert(volume);
+      locks.push_back(*std::move(lock));
+    }
+  }
+  absl::Status status = guest_exit.release_volumes(pending_volumes, kDelayed);
+  if (!status.ok() && !absl::IsPermissionDenied(status)) return status;
+  for (const std::string& volume : pending_volumes) links.remove_pending_release(volume);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& links,
+                                     const std::set<std::string>& volumes) {
+  for (const std::string& volume : volumes) {
+    guest_exit.set_attachment_ids(volume, links.get_attachment_id(volume),
+                                  links.get_source_attachment_id(volume));
+    // A host that passes a volume here after this release has listed it then finds it unclaimed.
+    links.remove_links(volume);
+  }
+  absl::Status status = release_with_retries(guest_exit, volumes);
+  for (const std::string& volume : volumes) {
+    if (!status.ok()) status.Update(links.mark_pending_release(volume));
+    links.remove_claim(volume);
+  }
+  if (status.ok()) return status;
+  status.Update(start_background_process([&] {
+    do {
+      std::this_thread::sleep_for(kBackgroundRetryInterval);
+    } while (!release_pending_volumes(guest_exit, links, volumes).ok());
+  }));
+  return status;
+}
+
+}  // namespace remora::libvirt

@@ -1,0 +1,15 @@
+// The hook's `release` operation. libvirt ignores its failure, and never repeats it.
+#pragma once
+
+#include "libvirt/guest_exit.h"
+#include "libvirt/libvirt_links.h"
+
+namespace remora::libvirt {
+
+// Releases volumes that the domain has claimed, and removes the claims. After an error, a
+// background process repeats the release of each volume until it succeeds, or a domain claims that
+// volume.
+absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& links,
+                                     const std::set<std::string>& volumes);
+
+}  // namespace remora::libvirt
