@@ -46,7 +46,9 @@ add_subdirectory(src/http)
 add_subdirectory(src/monitoring)
 
 # What the commands do, apart from parsing and printing. These libraries block.
+add_subdirectory(src/images)
 add_subdirectory(src/client)
+add_subdirectory(src/transfer)
 add_subdirectory(src/libvirt)
 
 # The programs `remorad` and `remora`.

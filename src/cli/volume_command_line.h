@@ -1,6 +1,5 @@
 #pragma once
 
-#include "cli/client/export_command.h"
 #include "cli/client/image_commands.h"
 #include "cli/client/salvage_command.h"
 #include "cli/client/volume_list_commands.h"

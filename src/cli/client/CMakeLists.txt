@@ -1,2 +1,1 @@
-# zlib and zstd are linked through remora_store.
-remora_library(cli_client DEPENDS remora_client remora_recovery TEST_DEPENDS remora_cli_dev)
+remora_library(cli_client DEPENDS remora_recovery remora_transfer TEST_DEPENDS remora_cli_dev)

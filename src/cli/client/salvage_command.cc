@@ -2,8 +2,6 @@
 
 #include <absl/strings/str_join.h>
 
-#include "cli/client/image_commands.h"
-#include "cli/client/progress_bar.h"
 #include "cli/client/volume_commands.h"
 #include "client/cluster_access.h"
 #include "client/nbd_writer.h"
@@ -11,9 +9,11 @@
 #include "metadata/snapshots.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
+#include "os/progress_bar.h"
 #include "proto/backup.pb.h"
 #include "recovery/chunk_merger.h"
 #include "rpc/host_channels.h"
+#include "transfer/volume_transfer.h"
 
 namespace remora::cli {
 namespace {

@@ -4,11 +4,11 @@
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
-#include "cli/client/image_commands.h"
-#include "cli/client/progress_bar.h"
 #include "config/sizes.h"
 #include "metadata/snapshots.h"
 #include "os/interrupt.h"
+#include "os/progress_bar.h"
+#include "transfer/volume_transfer.h"
 
 namespace remora::cli {
 namespace {

@@ -5,7 +5,6 @@
 #include <functional>
 
 #include "backup/stream_rules.h"
-#include "cli/client/image_commands.h"
 #include "cli/client/snapshot_commands.h"
 #include "client/cluster_access.h"
 #include "client/nbd_writer.h"
@@ -13,6 +12,7 @@
 #include "metadata/clones.h"
 #include "os/interrupt.h"
 #include "os/standard_streams.h"
+#include "transfer/volume_transfer.h"
 
 namespace remora::cli {
 namespace {

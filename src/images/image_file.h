@@ -6,7 +6,7 @@
 
 #include "os/file_descriptor.h"
 
-namespace remora::cli {
+namespace remora::images {
 
 // A regular file or block device that is open for reading. Blocks.
 struct ImageFile {
@@ -24,4 +24,4 @@ struct ImageFile {
 
 absl::StatusOr<ImageFile> open_image(const std::string& path);
 
-}  // namespace remora::cli
+}  // namespace remora::images

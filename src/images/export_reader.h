@@ -4,10 +4,10 @@
 
 #include "backup/image_reader.h"
 #include "base/chunk_bitmap.h"
-#include "cli/client/export_chain.h"
-#include "cli/client/image_file.h"
+#include "images/export_chain.h"
+#include "images/image_file.h"
 
-namespace remora::cli {
+namespace remora::images {
 
 // Reads the content of a chain of exports of any length. Blocks, and fails with kCancelled once
 // is_interrupted(). qemu-img concatenates the names of all backing files, which can exceed
@@ -53,4 +53,4 @@ class ExportReader final : public backup::ImageReader {
   ChunkBitmap mapped_chunks_;  // Those for which any layer has an L2 table.
 };
 
-}  // namespace remora::cli
+}  // namespace remora::images

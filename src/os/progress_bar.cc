@@ -1,4 +1,4 @@
-#include "cli/client/progress_bar.h"
+#include "os/progress_bar.h"
 
 #include <fmt/core.h>
 #include <unistd.h>
@@ -9,7 +9,7 @@
 
 #include "os/command_output.h"
 
-namespace remora::cli {
+namespace remora {
 namespace {
 
 constexpr int kBarWidth = 30;
@@ -35,4 +35,4 @@ void ProgressBar::set_fraction(double fraction) {
   }
 }
 
-}  // namespace remora::cli
+}  // namespace remora

@@ -1,4 +1,4 @@
-#include "cli/client/qemu_img.h"
+#include "images/qemu_img.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
@@ -7,9 +7,11 @@
 
 #include "base/status_macros.h"
 #include "os/command_output.h"
+#include "os/interrupt.h"
+#include "os/progress_bar.h"
 #include "os/subprocess.h"
 
-namespace remora::cli {
+namespace remora::images {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
@@ -99,4 +101,15 @@ absl::Status convert_image(const std::vector<std::string>& arguments, ProgressHa
       .status();
 }
 
-}  // namespace remora::cli
+absl::Status convert_with_progress_bar(const std::string& title,
+                                       const std::vector<std::string>& arguments) {
+  ProgressBar bar(title);
+  absl::Status status = convert_image(arguments, [&](double fraction) {
+    bar.set_fraction(fraction);
+    return is_interrupted() ? absl::CancelledError("interrupted") : absl::OkStatus();
+  });
+  if (status.ok()) bar.set_fraction(1);
+  return status;
+}
+
+}  // namespace remora::images

@@ -4,7 +4,7 @@
 #include "base/chunk_bitmap.h"
 #include "os/partial_file.h"
 
-namespace remora::cli {
+namespace remora::images {
 
 // Writes a full export to an empty file, as a sparse raw image. Blocks.
 class RawWriter final : public backup::ImageWriter {
@@ -22,4 +22,4 @@ class RawWriter final : public backup::ImageWriter {
   ChunkBitmap written_chunks_;
 };
 
-}  // namespace remora::cli
+}  // namespace remora::images

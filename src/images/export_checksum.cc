@@ -1,11 +1,11 @@
-#include "cli/client/export_checksum.h"
+#include "images/export_checksum.h"
 
 #include <isa-l/crc64.h>
 
 #include "base/status_macros.h"
-#include "cli/client/progress_bar.h"
+#include "os/progress_bar.h"
 
-namespace remora::cli {
+namespace remora::images {
 namespace {
 
 using BlockVisitor = backup::ImageReader::BlockVisitor;
@@ -106,4 +106,4 @@ absl::Status write_export_header(PartialFile& file, ExportFile description,
   return file.write_at(0, view_text(encoded));
 }
 
-}  // namespace remora::cli
+}  // namespace remora::images

@@ -1,4 +1,4 @@
-#include "cli/client/image_checks.h"
+#include "images/image_checks.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
@@ -11,10 +11,10 @@
 #include "base/bytes.h"
 #include "base/status_macros.h"
 #include "base/types.h"
-#include "cli/client/export_chain.h"
-#include "cli/client/image_file.h"
+#include "images/export_chain.h"
+#include "images/image_file.h"
 
-namespace remora::cli {
+namespace remora::images {
 namespace {
 
 using namespace std::string_view_literals;
@@ -280,4 +280,4 @@ absl::Status check_qcow2_image(const std::string& path) {
   return Qcow2Check(file, load_value<Qcow2Header>(header, 0)).check_l1_table();
 }
 
-}  // namespace remora::cli
+}  // namespace remora::images

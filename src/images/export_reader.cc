@@ -1,11 +1,11 @@
-#include "cli/client/export_reader.h"
+#include "images/export_reader.h"
 
 #include <unistd.h>
 
 #include "backup/zero_runs.h"
 #include "os/interrupt.h"
 
-namespace remora::cli {
+namespace remora::images {
 namespace {
 
 constexpr uint64_t kWordBytes = sizeof(uint64_t);
@@ -214,4 +214,4 @@ absl::StatusOr<std::vector<ExportReader::Extent>> ExportReader::read_extents(con
   return extents;
 }
 
-}  // namespace remora::cli
+}  // namespace remora::images

@@ -1,8 +1,8 @@
-#include "cli/client/raw_writer.h"
+#include "images/raw_writer.h"
 
 #include "base/status_macros.h"
 
-namespace remora::cli {
+namespace remora::images {
 
 absl::Status RawWriter::write_blocks(BlockIndex first_block, Bytes data) {
   const BlockIndex last_block = first_block + (data.size() / kBlockBytes - 1);
@@ -23,4 +23,4 @@ absl::Status RawWriter::zero_blocks(BlockIndex first_block, uint64_t block_count
   return absl::OkStatus();
 }
 
-}  // namespace remora::cli
+}  // namespace remora::images

@@ -1,4 +1,4 @@
-#include "cli/client/image_file.h"
+#include "images/image_file.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -7,7 +7,7 @@
 #include "os/files.h"
 #include "os/system_error.h"
 
-namespace remora::cli {
+namespace remora::images {
 
 absl::StatusOr<std::string> ImageFile::read_range(uint64_t offset_bytes,
                                                   uint64_t length_bytes) const {
@@ -42,4 +42,4 @@ absl::StatusOr<ImageFile> open_image(const std::string& path) {
   return ImageFile{path, std::move(descriptor), static_cast<uint64_t>(size_bytes)};
 }
 
-}  // namespace remora::cli
+}  // namespace remora::images

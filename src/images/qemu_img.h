@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-namespace remora::cli {
+namespace remora::images {
 
 struct ImageInfo {
   std::string format;
@@ -31,5 +31,8 @@ using ProgressHandler = absl::FunctionRef<absl::Status(double)>;
 
 // Runs `qemu-img convert` with `arguments`.
 absl::Status convert_image(const std::vector<std::string>& arguments, ProgressHandler on_progress);
+// The same with a ProgressBar named `title`. Fails with kCancelled once is_interrupted().
+absl::Status convert_with_progress_bar(const std::string& title,
+                                       const std::vector<std::string>& arguments);
 
-}  // namespace remora::cli
+}  // namespace remora::images

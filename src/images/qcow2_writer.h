@@ -1,9 +1,9 @@
 #pragma once
 
-#include "cli/client/export_chain.h"
+#include "images/export_chain.h"
 #include "os/partial_file.h"
 
-namespace remora::cli {
+namespace remora::images {
 
 // Writes an export to an empty file, as a qcow2 image. Blocks. qemu-nbd is too slow for a guest's
 // random writes; see journal/online-backup.md.
@@ -43,4 +43,4 @@ class Qcow2Writer final : public backup::ImageWriter {
   uint64_t file_bytes_;
 };
 
-}  // namespace remora::cli
+}  // namespace remora::images

@@ -6,7 +6,7 @@
 
 #include <string>
 
-namespace remora::cli {
+namespace remora::images {
 
 // Fails with kInvalidArgument for a compressed file, an archive, a document, or a disk whose
 // partitions exceed the file. The content of a valid raw image can resemble each of them.
@@ -16,4 +16,4 @@ absl::Status check_raw_image(const std::string& path);
 // qemu-img must have accepted the header, which bounds the sizes of clusters and tables.
 absl::Status check_qcow2_image(const std::string& path);
 
-}  // namespace remora::cli
+}  // namespace remora::images

@@ -1,8 +1,8 @@
-#include "cli/client/qcow2_writer.h"
+#include "images/qcow2_writer.h"
 
 #include "base/status_macros.h"
 
-namespace remora::cli {
+namespace remora::images {
 namespace {
 
 constexpr uint64_t kCopiedFlag = uint64_t{1} << 63;
@@ -120,4 +120,4 @@ absl::Status Qcow2Writer::finish_image(const backup::ExportPoint& point) {
   return file_.write_at(0, view_struct(header));
 }
 
-}  // namespace remora::cli
+}  // namespace remora::images

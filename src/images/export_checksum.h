@@ -3,10 +3,10 @@
 // Blocks.
 #pragma once
 
-#include "cli/client/export_reader.h"
+#include "images/export_reader.h"
 #include "os/partial_file.h"
 
-namespace remora::cli {
+namespace remora::images {
 
 struct VerifiedExport {
   ExportFile file;  // The newest of the chain.
@@ -26,4 +26,4 @@ absl::Status copy_export(const VerifiedExport& source, const std::string& title,
 absl::Status write_export_header(PartialFile& file, ExportFile description,
                                  const VerifiedExport& base, uint64_t owner_process_id);
 
-}  // namespace remora::cli
+}  // namespace remora::images

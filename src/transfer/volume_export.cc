@@ -1,18 +1,17 @@
-#include "cli/client/export_command.h"
+#include "transfer/volume_export.h"
 
-#include "backup/export_job.h"
-#include "cli/client/export_checksum.h"
-#include "cli/client/image_commands.h"
-#include "cli/client/progress_bar.h"
-#include "cli/client/qcow2_writer.h"
-#include "cli/client/raw_writer.h"
 #include "client/cluster_access.h"
+#include "images/export_checksum.h"
+#include "images/qcow2_writer.h"
+#include "images/raw_writer.h"
 #include "metadata/names.h"
 #include "metadata/snapshots.h"
 #include "network/tls_network.h"
 #include "os/interrupt.h"
+#include "os/progress_bar.h"
+#include "transfer/volume_transfer.h"
 
-namespace remora::cli {
+namespace remora {
 namespace {
 
 namespace fs = std::filesystem;
@@ -24,10 +23,10 @@ constexpr Duration kProgressInterval = 100ms;
 struct VolumeExport {
   ImageArguments image;
   proto::VolumeStatus volume;
-  ExportFile description;
+  images::ExportFile description;
   std::string base_path;
-  std::vector<ExportFile> base_chain;
-  VerifiedExport base;
+  std::vector<images::ExportFile> base_chain;
+  images::VerifiedExport base;
   std::string snapshot_name;
   // That snapshot, or else a clone's parent.
   std::unique_ptr<backup::SnapshotImage> snapshot;
@@ -71,16 +70,16 @@ absl::Status add_volume(PlacementClient& client, ImageArguments image,
 }
 
 absl::Status add_base(const std::string& path, std::vector<VolumeExport>& exports) {
-  REMORA_ASSIGN_OR_RETURN(const auto chain, read_export_chain(path));
-  for (const ExportFile& file : chain) {
+  REMORA_ASSIGN_OR_RETURN(const auto chain, images::read_export_chain(path));
+  for (const images::ExportFile& file : chain) {
     for (const VolumeExport& entry : exports) {
       if (entry.description.path != fs::canonical(file.path)) continue;
       return absl::InvalidArgumentError(
           fmt::format("cannot replace {}, which is part of the base {}", entry.image.path, path));
     }
   }
-  const ExportFile& base = chain.front();
-  if (!base.can_be_base()) return make_invalid_base_error(path);
+  const images::ExportFile& base = chain.front();
+  if (!base.can_be_base()) return images::make_invalid_base_error(path);
   const auto entry =
       std::ranges::find(exports, base.point.volume_id,
                         [](const VolumeExport& other) { return other.description.base.volume_id; });
@@ -103,7 +102,7 @@ absl::Status add_base(const std::string& path, std::vector<VolumeExport>& export
   entry->description.base = base.point;
   entry->description.backing_name =
       base.path.lexically_relative(entry->description.path.parent_path());
-  return encode_export_header(entry->description).status();
+  return images::encode_export_header(entry->description).status();
 }
 
 absl::Status open_snapshot(ClusterAccess& access, VolumeExport& entry) {
@@ -124,13 +123,13 @@ absl::StatusOr<backup::ExportTarget> create_image(VolumeExport& entry) {
   REMORA_ASSIGN_OR_RETURN(entry.file,
                           PartialFile::create(entry.image.path, entry.image.may_overwrite));
   if (entry.image.format == "raw") {
-    entry.writer = std::make_unique<RawWriter>(*entry.file);
+    entry.writer = std::make_unique<images::RawWriter>(*entry.file);
   } else {
-    entry.writer = std::make_unique<Qcow2Writer>(
-        *entry.file, Qcow2Layout{.is_overlay = !entry.base_chain.empty()});
+    entry.writer = std::make_unique<images::Qcow2Writer>(
+        *entry.file, images::Qcow2Layout{.is_overlay = !entry.base_chain.empty()});
   }
   if (!entry.base_chain.empty()) {
-    REMORA_ASSIGN_OR_RETURN(entry.base, verify_export(entry.base_chain));
+    REMORA_ASSIGN_OR_RETURN(entry.base, images::verify_export(entry.base_chain));
   }
   if (entry.snapshot && entry.base_chain.empty()) {
     REMORA_RETURN_IF_ERROR(entry.snapshot->read_blocks(
@@ -142,7 +141,8 @@ absl::StatusOr<backup::ExportTarget> create_image(VolumeExport& entry) {
       .base = entry.description.base,
       .image = entry.writer.get(),
       .base_image = &entry.base.reader,
-      .base_owner_process_id = entry.base.file.identity.value_or(ExportIdentity()).owner_process_id,
+      .base_owner_process_id =
+          entry.base.file.identity.value_or(images::ExportIdentity()).owner_process_id,
       .parent_image = entry.snapshot.get()};
 }
 
@@ -154,8 +154,8 @@ absl::Status publish_images(std::vector<VolumeExport>& exports,
     files.push_back(entry.file.get());
     if (entry.image.format == "raw") continue;
     entry.description.point = results[index].point;
-    REMORA_RETURN_IF_ERROR(write_export_header(*entry.file, entry.description, entry.base,
-                                               results[index].owner_process_id));
+    REMORA_RETURN_IF_ERROR(images::write_export_header(*entry.file, entry.description, entry.base,
+                                                       results[index].owner_process_id));
   }
   return PartialFile::publish_files(files);
 }
@@ -202,59 +202,23 @@ ExportResults run_export_job(PlacementClient& client, const fs::path& cluster_di
   return *std::move(results);
 }
 
-Output describe_export(const VolumeExport& entry, uint64_t size_bytes) {
-  return describe_transfer(entry.image, entry.image.format, size_bytes,
-                           entry.base_path.empty()
-                               ? "Exported volume {} ({}) to the {} image {}.\n"
-                               : "Exported the changes of volume {} ({}) to the {} overlay {}.\n");
-}
-
-Output describe_exports(const std::vector<VolumeExport>& exports,
-                        const std::vector<backup::ExportResult>& results) {
-  Json volumes = Json::array();
-  std::string text;
-  for (size_t index = 0; index < exports.size(); ++index) {
-    const backup::ExportResult& result = results[index];
-    Output output = describe_export(exports[index], result.point.size_bytes);
-    output.json.update({{"base_path", make_string_or_null(exports[index].base_path)},
-                        {"sequence", result.point.sequence.value()},
-                        {"copied_bytes", result.copied_bytes},
-                        {"streamed_bytes", result.streamed_bytes},
-                        {"pass_count", result.pass_count}});
-    volumes.push_back(output.json);
-    text += output.text;
-  }
-  Json json = volumes.front();
-  json["volumes"] = volumes;
-  return {json, text};
-}
-
 }  // namespace
 
-CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_directory,
-                             const ExportArguments& arguments) {
-  const std::vector<std::string>& words = arguments.names_and_paths;
-  if (words.size() % 2 != 0) {
-    return absl::InvalidArgumentError(
-        fmt::format("expected pairs of NAME and FILE, but '{}' has no FILE", words.back()));
-  }
+absl::StatusOr<std::vector<ExportedImage>> export_images(
+    PlacementClient& client, const fs::path& cluster_directory,
+    const std::vector<ImageArguments>& requests, const std::vector<std::string>& base_paths) {
   REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
   std::vector<VolumeExport> exports;
-  for (size_t index = 0; index < words.size(); index += 2) {
-    REMORA_RETURN_IF_ERROR(add_volume(
-        client,
-        {words[index], words[index + 1], arguments.host, arguments.format, arguments.may_overwrite},
-        exports));
-  }
+  for (const ImageArguments& image : requests)
+    REMORA_RETURN_IF_ERROR(add_volume(client, image, exports));
   const bool has_snapshots = !exports.front().snapshot_name.empty();
-  if (has_snapshots && !arguments.base_paths.empty())
+  if (has_snapshots && !base_paths.empty())
     return absl::InvalidArgumentError(
         "--base does not apply to a snapshot; use `snapshot send --since`");
-  for (const std::string& path : arguments.base_paths)
-    REMORA_RETURN_IF_ERROR(add_base(path, exports));
+  for (const std::string& path : base_paths) REMORA_RETURN_IF_ERROR(add_base(path, exports));
 
   defer_termination_signals();
-  if (const VolumeExport& first = exports.front(); !has_snapshots && !arguments.host.empty() &&
+  if (const VolumeExport& first = exports.front(); !has_snapshots && !first.image.host.empty() &&
                                                    exports.size() == 1 && first.base_path.empty() &&
                                                    first.volume.owner().empty()) {
     const absl::Status status = check_detach_quorum(client, first.volume);
@@ -264,7 +228,8 @@ CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_di
     }
     REMORA_RETURN_IF_ERROR(status);
     REMORA_RETURN_IF_ERROR(export_through_socket(client, first.image, first.volume));
-    return describe_export(first, first.volume.size_bytes());
+    return std::vector{
+        ExportedImage{.image = first.image, .size_bytes = first.volume.size_bytes()}};
   }
   std::vector<backup::ExportTarget> targets;
   for (VolumeExport& entry : exports) {
@@ -281,33 +246,36 @@ CommandResult export_volumes(PlacementClient& client, const fs::path& cluster_di
     REMORA_ASSIGN_OR_RETURN(results, run_export_job(client, cluster_directory, targets));
   }
   REMORA_RETURN_IF_ERROR(publish_images(exports, results));
-  return describe_exports(exports, results);
+  std::vector<ExportedImage> exported;
+  exported.reserve(exports.size());
+  for (size_t index = 0; index < exports.size(); ++index) {
+    exported.push_back({exports[index].image, exports[index].base_path,
+                        results[index].point.size_bytes, results[index]});
+  }
+  return exported;
 }
 
-CommandResult merge_export(const std::string& path) {
-  REMORA_ASSIGN_OR_RETURN(const auto chain, read_export_chain(path));
+absl::StatusOr<std::vector<fs::path>> merge_export_chain(const std::string& path) {
+  REMORA_ASSIGN_OR_RETURN(const auto chain, images::read_export_chain(path));
   defer_termination_signals();
-  REMORA_ASSIGN_OR_RETURN(const auto source, verify_export(chain));
-  ExportFile description = source.file;
+  REMORA_ASSIGN_OR_RETURN(const auto source, images::verify_export(chain));
+  images::ExportFile description = source.file;
   description.base = {.volume_id = description.point.volume_id};
   description.backing_name.clear();
   REMORA_ASSIGN_OR_RETURN(const auto file,
                           PartialFile::create(description.path, /*may_overwrite=*/true));
-  Qcow2Writer writer(*file, Qcow2Layout{});
-  REMORA_RETURN_IF_ERROR(
-      copy_export(source, "Merging", std::bind_front(&Qcow2Writer::write_blocks, &writer)));
+  images::Qcow2Writer writer(*file, images::Qcow2Layout{});
+  REMORA_RETURN_IF_ERROR(images::copy_export(
+      source, "Merging", std::bind_front(&images::Qcow2Writer::write_blocks, &writer)));
   REMORA_RETURN_IF_ERROR(writer.finish_image(description.point));
-  REMORA_RETURN_IF_ERROR(
-      write_export_header(*file, description, /*base=*/{},
-                          description.identity.value_or(ExportIdentity()).owner_process_id));
+  REMORA_RETURN_IF_ERROR(images::write_export_header(
+      *file, description, /*base=*/{},
+      description.identity.value_or(images::ExportIdentity()).owner_process_id));
   REMORA_RETURN_IF_ERROR(file->publish());
-  Output output{{{"path", path}, {"merged_paths", Json::array()}},
-                fmt::format("{} is now a full export.\n", path)};
-  for (const ExportFile& base : std::span(chain).subspan(1)) {
-    output.json["merged_paths"].push_back(base.path.string());
-    output.text += fmt::format("It no longer needs {}.\n", base.path.string());
-  }
-  return output;
+  std::vector<fs::path> base_paths;
+  for (const images::ExportFile& base : std::span(chain).subspan(1))
+    base_paths.push_back(base.path);
+  return base_paths;
 }
 
-}  // namespace remora::cli
+}  // namespace remora

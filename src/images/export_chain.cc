@@ -1,4 +1,4 @@
-#include "cli/client/export_chain.h"
+#include "images/export_chain.h"
 
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
@@ -9,7 +9,7 @@
 #include "os/files.h"
 #include "os/system_error.h"
 
-namespace remora::cli {
+namespace remora::images {
 namespace {
 
 namespace fs = std::filesystem;
@@ -232,4 +232,4 @@ absl::StatusOr<std::vector<ExportFile>> read_export_chain(const fs::path& path) 
   return chain;
 }
 
-}  // namespace remora::cli
+}  // namespace remora::images

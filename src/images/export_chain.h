@@ -10,7 +10,7 @@
 #include "backup/image_writer.h"
 #include "frontend/nbd/protocol.h"
 
-namespace remora::cli {
+namespace remora::images {
 
 // Names follow QEMU's specification of qcow2.
 struct Qcow2Header {
@@ -105,4 +105,4 @@ absl::StatusOr<std::optional<ExportFile>> read_modified_export_header(
 // overlay was based, so an image cannot name any other file of this machine.
 absl::StatusOr<std::vector<ExportFile>> read_export_chain(const std::filesystem::path& path);
 
-}  // namespace remora::cli
+}  // namespace remora::images

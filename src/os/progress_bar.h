@@ -3,7 +3,7 @@
 #include <chrono>
 #include <string>
 
-namespace remora::cli {
+namespace remora {
 
 // Shows a transfer's progress on stderr: one line that is redrawn on a terminal, and otherwise a
 // line for each tenth.
@@ -23,4 +23,4 @@ class ProgressBar {
   int printed_tenth_count_ = 0;
 };
 
-}  // namespace remora::cli
+}  // namespace remora

@@ -1,0 +1,1 @@
+remora_library(transfer DEPENDS remora_client remora_images)

@@ -1,0 +1,44 @@
+// Attaches a volume to `host` while its content is copied through its socket, so it runs on that
+// host's machine. docs/volumes.md describes what a failure leaves behind.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+
+#include "client/placement_client.h"
+#include "transfer/image_arguments.h"
+
+namespace remora {
+
+using ContentWriter =
+    absl::FunctionRef<absl::Status(const std::string& nbd_uri, uint64_t transfer_id)>;
+
+// Adds advice to a failure to connect to an NBD socket of `host`.
+absl::Status describe_connection_failure(const absl::Status& status, const std::string& host);
+// Fails with that advice if the socket of `uri` refuses a connection.
+absl::Status check_socket_access(const std::string& uri, const std::string& host);
+// Fails with kFailedPrecondition if too few hosts are up to detach `volume`. An attach needs fewer.
+absl::Status check_detach_quorum(PlacementClient& client, const proto::VolumeStatus& volume);
+// Creates volume `arguments.name`, and attaches it to `arguments.host` while `write_volume` runs.
+// Deletes it if that fails.
+absl::Status import_content(PlacementClient& client, const ImageArguments& arguments,
+                            uint64_t size_bytes, ContentWriter write_volume,
+                            uint64_t data_bytes = 0);
+
+// The same for the existing, detached `volume`, which grows to `size_bytes`. A failure of
+// `write_volume` leaves it importing. `verify_source` runs while it is attached but unchanged, so
+// that no later command or guest can write to it without invalidating this transfer. It returns the
+// bytes of data, or zero if they are unknown.
+absl::Status modify_content(PlacementClient& client, const ImageArguments& arguments,
+                            const proto::VolumeStatus& volume, uint64_t size_bytes,
+                            absl::FunctionRef<absl::StatusOr<uint64_t>()> verify_source,
+                            ContentWriter write_volume);
+absl::StatusOr<proto::VolumeStatus> get_volume_status(PlacementClient& client,
+                                                      const std::string& name);
+
+// Exports a detached volume, which a hypervisor's certificate permits.
+absl::Status export_through_socket(PlacementClient& client, const ImageArguments& arguments,
+                                   const proto::VolumeStatus& volume);
+
+}  // namespace remora
