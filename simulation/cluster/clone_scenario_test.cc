@@ -32,6 +32,36 @@ class CloneScenarioTest : public IdleClusterFixture {
     volume = &cluster->monitor.get_volume(name);
     ASSERT_TRUE(run_command(Command::kAttach, *first_peer));
   }
+  // Undoes the first snapshot of the detached volume, and its clone. No daemon sees etcd's revision
+  // decrease, and the checkers still expect the clone to have its parent.
+  void roll_back_snapshot_and_clone() {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+    ASSERT_TRUE(run_command(Command::kDetach, *owner));
+    KeyValueService& etcd = cluster->environment.etcd;
+    const KeyValue entry = etcd.read(metadata::get_volume_key(VolumeId(volume->record.id())));
+    snapshot = create_snapshot(*volume);
+    get_client().create_clone(*volume, snapshot);
+    ASSERT_TRUE(wait_for_client());
+    KeyValueService::Backup backup = etcd.take_backup();
+    *std::ranges::find(backup.entries, entry.key, &KeyValue::key) = entry;
+    std::erase_if(backup.entries, [&](const KeyValue& other) {
+      return other.key.starts_with(metadata::get_clone_prefix(volume->record.id(), snapshot.id()));
+    });
+    stop_placement();
+    cluster->monitor.ignore_outdated_records();
+    restore_backup(backup);
+    start_placement();
+    ASSERT_TRUE(simulation->run_for(5s));
+    ASSERT_FALSE(cluster->monitor.is_metadata_frozen());
+  }
+  void expect_parent_after_recovery() {
+    ASSERT_TRUE(simulation->run_for(5s));
+    ASSERT_TRUE(cluster->monitor.is_metadata_frozen());
+    ASSERT_NO_FATAL_FAILURE(recover_metadata());
+    EXPECT_EQ(cluster->monitor.list_live_volumes().size(), 2);
+    EXPECT_EQ(volume->record.snapshots_size(), 1);
+    EXPECT_TRUE(simulation->check_recovery());
+  }
   bool wait_for_flatten() {
     return cluster->run_until(
         [&] {
@@ -130,6 +160,18 @@ TEST_P(CloneScenarioTest, ParentStaysProtectedAfterAnUnnoticedRollback) {
   get_client().delete_snapshot(*volume, snapshot);
   EXPECT_FALSE(wait_for_client());
   EXPECT_TRUE(cluster->monitor.is_metadata_frozen());
+}
+
+TEST_P(CloneScenarioTest, DeletionKeepsAParentWhoseSnapshotWasRolledBack) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_snapshot_and_clone());
+  EXPECT_FALSE(run_command(Command::kDelete, *owner));
+  expect_parent_after_recovery();
+}
+
+TEST_P(CloneScenarioTest, ForcedDeletionKeepsAParentWhoseSnapshotWasRolledBack) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_snapshot_and_clone());
+  simulation->get_operator().force_deletion(*volume);
+  expect_parent_after_recovery();
 }
 
 TEST_P(CloneScenarioTest, FlattenKeepsConcurrentWritesAndFreesTheParent) {

@@ -7,6 +7,7 @@
 
 #include "io/backoff.h"
 #include "metadata/generation.h"
+#include "placement/commands/ownership_calls.h"
 #include "proto/peer.pb.h"
 #include "replication/record/witnesses.h"
 #include "rpc/peer_errors.h"
@@ -220,7 +221,58 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
   std::map<const proto::Member*, absl::Status, ByReplicaId> unconfirmed_members_;
 };
 
+// A higher version may be that of another claim or generation, which the member then replaces.
+void check_member_for_lost_snapshots(Context context, const VersionedVolume& volume,
+                                     const proto::Member& member,
+                                     Callback<void(bool has_answered, bool has_lost)> done) {
+  proto::InspectReplicaRequest request;
+  *request.mutable_replica() = metadata::make_replica_address(VolumeId(volume.record.id()), member);
+  auto handle_report = [context, request, host = member.host(), revision = volume.revision,
+                        version = volume.record.snapshots_version(),
+                        done = std::move(done)](const auto& response) mutable {
+    if (!response.ok() || response->report().snapshots_version() <= version)
+      return done(response.ok(), false);
+    request.set_required_revision(revision);
+    context.monitor.call_host(host, rpc::kInspectReplica, request, kOptionalCallTimeout,
+                              [done = std::move(done)](const auto& confirmation) mutable {
+                                done(true, !confirmation.ok());
+                              });
+  };
+  context.monitor.call_host(member.host(), rpc::kInspectReplica, request, kOptionalCallTimeout,
+                            std::move(handle_report));
+}
+
 }  // namespace
+
+void check_for_lost_snapshots(Context context, const VersionedVolume& volume, StatusCallback done) {
+  // A recovery has replaced the history of such a record, and no member stores it.
+  if (volume.record.has_missing_proof()) return done(absl::OkStatus());
+  struct State {
+    int pending_count;
+    int unanswered_count;
+    StatusCallback done;
+  };
+  const int member_count = volume.record.members_size();
+  const auto state = std::make_shared<State>(State{member_count, member_count, std::move(done)});
+  if (member_count == 0) return state->done(absl::OkStatus());
+  for (const proto::Member& member : volume.record.members()) {
+    auto handle_result = [state, name = volume.record.name(), host = member.host()](
+                             bool has_answered, bool has_lost) {
+      if (!state->done) return;
+      if (has_lost) {
+        return std::exchange(state->done, {})(absl::FailedPreconditionError(
+            fmt::format("host '{}' has a change to the snapshots of volume '{}' that etcd may have "
+                        "lost; repeat the command, and run `remora metadata recover` if it says so",
+                        host, name)));
+      }
+      state->unanswered_count -= has_answered ? 1 : 0;
+      // Three members store each confirmed change.
+      if (--state->pending_count == 0 || state->unanswered_count < kCopyCount)
+        std::exchange(state->done, {})(absl::OkStatus());
+    };
+    check_member_for_lost_snapshots(context, volume, member, std::move(handle_result));
+  }
+}
 
 void confirm_change(Context context, const Lifetime& lifetime, VersionedVolume volume,
                     ChangeKind kind, StatusCallback done) {

@@ -22,4 +22,9 @@ enum class ChangeKind : uint8_t {
 void confirm_change(Context context, const Lifetime& lifetime, VersionedVolume volume,
                     ChangeKind kind, StatusCallback done);
 
+// Fails with kFailedPrecondition if a member has a change to the snapshots that `volume` lacks,
+// after a rollback of etcd. Unlike kSnapshotsBase it needs no quorum, so it proves nothing if three
+// members are silent.
+void check_for_lost_snapshots(Context context, const VersionedVolume& volume, StatusCallback done);
+
 }  // namespace remora::placement

@@ -73,6 +73,19 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   return record;
 }
 
+// Returns a callback for two checks. After the second, `done` receives the first failure.
+auto join_checks(StatusCallback done) {
+  struct State {
+    StatusCallback done;
+    std::optional<absl::Status> first_status{};
+  };
+  return [state = std::make_shared<State>(State{std::move(done)})](const absl::Status& status) {
+    if (state->first_status)
+      return state->done(state->first_status->ok() ? status : *state->first_status);
+    state->first_status = status;
+  };
+}
+
 }  // namespace
 
 void VolumeCommands::create_volume(const proto::CreateVolumeRequest& request,
@@ -235,11 +248,13 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
               fmt::format("volume '{}' still exists after {} attempts to delete it", record.name(),
                           kMaxDeletionAttempts)));
         }
-        auto delete_if_unserved = [this, current, deletion,
-                                   done = std::move(done)](const absl::Status& status) mutable {
-          if (!status.ok()) return done(status);
-          execute_deletion(*current, deletion, std::move(done));
-        };
+        // Both checks may wait for silent hosts, so they run concurrently.
+        auto delete_if_unserved = join_checks(
+            [this, current, deletion, done = std::move(done)](const absl::Status& status) mutable {
+              if (!status.ok()) return done(status);
+              execute_deletion(*current, deletion, std::move(done));
+            });
+        check_for_lost_snapshots(context_, *current, delete_if_unserved);
         const auto salvage = salvages_.find(VolumeId(record.id()));
         if (!deletion.is_forced || salvage == salvages_.end() ||
             salvage->second.opened_epoch != record.opened_epoch())
