@@ -1,4 +1,4 @@
-"""Checks the history of a volume that began as zeros.
+"""Checks the history of a volume.
 
 1. Each sector is linearizable. A write without a successful reply may have taken effect or not.
 2. Nothing that a client sent takes effect, and none of its reads is served, after its fence. Only a
@@ -16,7 +16,7 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-from tests.faults.history import ZERO_VALUE, History, Operation, load_history
+from tests.faults.history import History, Operation, load_history
 from tests.faults.linearizability import Access, find_violation
 
 REPORTED_ACCESS_COUNT = 12
@@ -27,6 +27,11 @@ def check_history(history: History, clock_skew_ns: int = 0) -> list[str]:
     violations = _find_second_owners(history, clock_skew_ns)
     reconnection_times = _find_reconnection_times(history.operations)
     accesses_by_sector: dict[int, list[Access]] = defaultdict(list)
+    # A sector whose every access has its initial value is linearizable.
+    changed_sectors = {
+        sector for operation in history.operations
+        for sector, value in enumerate(_get_values(operation), operation.first_sector)
+        if value != history.get_initial_value(sector)}
     for operation in history.operations:
         owned_until_ns = history.owned_until_ns.get(operation.client, math.inf)
         if operation.outcome == "error" and operation.end_ns + clock_skew_ns < owned_until_ns:
@@ -38,17 +43,21 @@ def check_history(history: History, clock_skew_ns: int = 0) -> list[str]:
             violations.append(f"a request succeeded after the fence: {operation}")
 
         is_write = operation.written_value is not None
-        values = (operation.read_values if operation.written_value is None
-                  else [operation.written_value] * operation.sector_count)
-        for sector, value in enumerate(values, operation.first_sector):
-            accesses_by_sector[sector] += [
-                Access(start_ns, end_ns, is_write, value, not is_successful)
-                for start_ns, end_ns in intervals]
+        for sector, value in enumerate(_get_values(operation), operation.first_sector):
+            if sector in changed_sectors:
+                accesses_by_sector[sector] += [
+                    Access(start_ns, end_ns, is_write, value, not is_successful)
+                    for start_ns, end_ns in intervals]
 
     for sector, accesses in sorted(accesses_by_sector.items()):
-        if read := find_violation(accesses, ZERO_VALUE):
+        if read := find_violation(accesses, history.get_initial_value(sector)):
             violations.append(_describe_violation(sector, read, accesses))
     return violations
+
+
+def _get_values(operation: Operation) -> list[int]:
+    return (operation.read_values if operation.written_value is None
+            else [operation.written_value] * operation.sector_count)
 
 
 def _find_effect_intervals(history: History, operation: Operation,

@@ -7,11 +7,12 @@ live migration pauses a guest, and SIGUSR2 resumes it.
 import argparse
 import hashlib
 import random
+import re
 import signal
 import struct
 import time
 from pathlib import Path
-from urllib.parse import urlparse
+from urllib.parse import unquote, urlparse
 
 from tests.faults.connection import Completion, Connection, NbdConnection, Request
 from tests.faults.history import CORRUPT_VALUE, ZERO_VALUE, HistoryWriter
@@ -21,8 +22,14 @@ SECTOR_BYTES = 512
 SECTORS_PER_CHUNK = 8192
 SCAN_SECTOR_COUNT = 2048
 QUEUE_DEPTH = 4
+FENCED_ERROR_COUNT = 100
 RECONNECT_INTERVAL_S = 0.02
 VALUE_FORMAT = struct.Struct("<Q")
+
+
+def get_content_name(name: str) -> str:
+    """A volume V shares its encoding with its snapshots V@S, and with its clones V.C."""
+    return re.split("[.@]", name)[0]
 
 
 def encode_sector(export_name: str, sector: int, value: int) -> bytes:
@@ -43,7 +50,7 @@ class Client:
                  seed: int) -> None:
         self.is_pause_requested = False
         self._connection = connection
-        self._export_name = urlparse(uri).path.lstrip("/")
+        self._export_name = get_content_name(unquote(urlparse(uri).path).lstrip("/"))
         self._sector_count = size_bytes // SECTOR_BYTES
         self._name = history_path.stem
         self._history = HistoryWriter(history_path)
@@ -51,12 +58,14 @@ class Client:
         self._random = random.Random(f"{seed}/{self._name}")
         self._request_count = 0
         self._success_count = 0
+        self._consecutive_error_count = 0
         self._connection_index = 0
         # By request id: the sectors and the written value.
         self._pending_requests: dict[int, tuple[range, int | None]] = {}
         self._connect()
 
-    def run_load(self, duration_s: float, rate: float, write_fraction: float) -> None:
+    def run_load(self, duration_s: float, rate: float, write_fraction: float,
+                 fenced_rate: float) -> None:
         deadline = time.monotonic() + duration_s
         while time.monotonic() < deadline:
             if self.is_pause_requested:
@@ -68,7 +77,8 @@ class Client:
                 self._send_request(self._choose_sectors(), ZERO_VALUE)
             else:
                 self._send_request(self._choose_sectors(), self._random.randrange(1, 2**63))
-            arrival_time = time.monotonic() + self._random.expovariate(rate)
+            arrival_time = time.monotonic() + self._random.expovariate(
+                rate if self._consecutive_error_count < FENCED_ERROR_COUNT else fenced_rate)
             while (remaining_s := arrival_time - time.monotonic()) > 0:
                 self._poll_connection(remaining_s)
 
@@ -127,6 +137,8 @@ class Client:
         self._history.record_completion(self._name, completion.id,
                                         "ok" if completion.is_successful else "error", read_values)
         self._success_count += completion.is_successful
+        self._consecutive_error_count = (0 if completion.is_successful
+                                         else self._consecutive_error_count + 1)
 
     def _wait_for_slot(self, queue_depth: int) -> None:
         while len(self._pending_requests) >= queue_depth:
@@ -171,6 +183,8 @@ def main() -> None:
     parser.add_argument("--scan", action="store_true", help="read the whole volume and exit")
     parser.add_argument("--duration", type=float, default=600, help="seconds")
     parser.add_argument("--rate", type=float, default=300, help="requests per second")
+    parser.add_argument("--fenced-rate", type=float,
+                        help=f"the rate after {FENCED_ERROR_COUNT} consecutive errors")
     parser.add_argument("--write-fraction", type=float, default=0.5)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
@@ -188,7 +202,8 @@ def main() -> None:
     if arguments.scan:
         client.scan_volume()
     else:
-        client.run_load(arguments.duration, arguments.rate, arguments.write_fraction)
+        client.run_load(arguments.duration, arguments.rate, arguments.write_fraction,
+                        arguments.fenced_rate or arguments.rate)
 
 
 if __name__ == "__main__":

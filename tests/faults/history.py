@@ -45,6 +45,11 @@ class History:
     fenced_from_ns: dict[str, float] = field(default_factory=dict)
     # By client: the time from which an abort may have returned the volume to its attachment.
     restored_from_ns: dict[str, float] = field(default_factory=dict)
+    # By sector. Sectors beyond the list began as zeros.
+    initial_values: list[int] = field(default_factory=list)
+
+    def get_initial_value(self, sector: int) -> int:
+        return self.initial_values[sector] if sector < len(self.initial_values) else ZERO_VALUE
 
 
 class HistoryWriter:

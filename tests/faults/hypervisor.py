@@ -5,6 +5,7 @@ import random
 import signal
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from tests.faults.client_process import Attachment, ClientProcess
@@ -41,9 +42,7 @@ class Hypervisor:
 
     def run(self, is_finished: threading.Event) -> None:
         """Requires an attachment."""
-        actions = [self._migrate_unprepared, self._migrate_prepared, self._migrate_by_first_write,
-                   self._abort_preparation, self._abort_switchover, self._resume_source,
-                   self._force_attach, self._reattach]
+        actions = self._list_actions()
         while not is_finished.wait(self._random.uniform(0.2, 3)):
             action = self._random.choice(actions)
             host = self._random.choice(
@@ -85,6 +84,11 @@ class Hypervisor:
             if client is not None:
                 client.stop()
         self._owner, self._destination, self._fenced_clients = None, None, []
+
+    def _list_actions(self) -> list[Callable[[str], None]]:
+        return [self._migrate_unprepared, self._migrate_prepared, self._migrate_by_first_write,
+                self._abort_preparation, self._abort_switchover, self._resume_source,
+                self._force_attach, self._reattach]
 
     def _migrate_unprepared(self, host: str) -> None:
         self._begin_ownership_change()

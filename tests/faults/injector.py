@@ -23,6 +23,9 @@ FAULT_DURATIONS_S = [0.05, 0.3, 1, 2, 4, 7]
 MASS_KILL_PROBABILITY = 0.05
 GRANT_TIMEOUT_S = 4
 
+# A fault, and the processes into which it may be injected.
+FaultChoice = tuple[Callable[[str, random.Random], None], list[str]]
+
 
 class Injector:
     """Several threads may call run(). Each fault is undone before its thread starts the next."""
@@ -48,7 +51,18 @@ class Injector:
 
     def run(self, seed: int) -> None:
         generator = random.Random(seed)
-        choices: list[tuple[Callable[[str, random.Random], None], list[str]]] = [
+        choices = self._list_choices()
+        while not self._is_finished.wait(generator.uniform(0, 2)):
+            if generator.random() < MASS_KILL_PROBABILITY:
+                self._kill_many_processes(generator)
+                continue
+            inject_fault, names = generator.choice(choices)
+            name = generator.choice(names)
+            with self._process_locks[name]:
+                inject_fault(name, generator)
+
+    def _list_choices(self) -> list[FaultChoice]:
+        choices: list[FaultChoice] = [
             (self._kill_process, self._killable_names), (self._pause_process, self._names),
             (self._kill_process, self._killable_hosts), (self._wipe_disk, self._killable_hosts),
             (self._roll_back_disk, self._killable_hosts), (self._fail_disk, self._hosts),
@@ -58,14 +72,7 @@ class Injector:
             (self._degrade_disk, self._hosts), (self._erase_etcd, ["etcd"])]
         if self._firewall is not None:
             choices += [(self._partition_process, self._names)] * 3
-        while not self._is_finished.wait(generator.uniform(0, 2)):
-            if generator.random() < MASS_KILL_PROBABILITY:
-                self._kill_many_processes(generator)
-                continue
-            inject_fault, names = generator.choice(choices)
-            name = generator.choice(names)
-            with self._process_locks[name]:
-                inject_fault(name, generator)
+        return choices
 
     def _record_fault(self, kind: str, description: str) -> None:
         self.fault_counts[kind] += 1
@@ -111,14 +118,14 @@ class Injector:
         self._cluster.reload(host)
 
     def _pause_process(self, name: str, generator: random.Random) -> None:
-        self._cluster.run(f"dev pause {name}")
+        self._cluster.pause(name)
         self._hold_fault("pause", name, generator)
-        self._cluster.run(f"dev resume {name}")
+        self._cluster.resume(name)
 
     def _wipe_disk(self, host: str, generator: random.Random) -> None:
         if self._reserve_disk_loss(host):
             self._cluster.kill(host)
-            self._cluster.run(f"dev wipe {host}")
+            self._cluster.wipe(host)
             self._hold_fault("wipe", host, generator)
             self._cluster.restart(host)
 
@@ -158,12 +165,12 @@ class Injector:
             return
         data_directory = self._cluster.get_data_directory(host)
         snapshot_directory = data_directory.with_name("snapshot")
-        self._cluster.run(f"dev pause {host}")
+        self._cluster.pause(host)
         subprocess.run(["cp", "--archive", data_directory, snapshot_directory], check=True)
-        self._cluster.run(f"dev resume {host}")
+        self._cluster.resume(host)
         self._hold_fault("rollback", host, generator)
         self._cluster.kill(host)
-        self._cluster.run(f"dev wipe {host}")
+        self._cluster.wipe(host)
         snapshot_directory.rename(data_directory)
         self._cluster.restart(host)
 
@@ -191,6 +198,13 @@ class Injector:
             self._cluster.run(f"host maintenance {host} --end")
 
     def _erase_etcd(self, name: str, generator: random.Random) -> None:
+        self._cluster.kill(name)
+        shutil.rmtree(self._cluster.get_data_directory(name))
+        self._cluster.restart(name)
+        self._hold_fault("etcd loss", name, generator)
+        self._recover_metadata()
+
+    def _recover_metadata(self) -> None:
         def try_recover() -> str:
             try:
                 command = f"metadata recover --backup {self._backup_path}"
@@ -206,10 +220,6 @@ class Injector:
                 logging.info("no recovery: %s", str(error).strip())
                 return str(error)
             return ""
-        self._cluster.kill(name)
-        shutil.rmtree(self._cluster.get_data_directory(name))
-        self._cluster.restart(name)
-        self._hold_fault("etcd loss", name, generator)
         wait_until(try_recover, lambda error: not error, "the recovery of the metadata")
 
     def _partition_process(self, name: str, generator: random.Random) -> None:

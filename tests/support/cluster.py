@@ -84,6 +84,15 @@ class Cluster:
         self._stopped_names.update(names)
         self.run("dev kill " + " ".join(names))
 
+    def pause(self, name: str) -> None:
+        self.run(f"dev pause {name}")
+
+    def resume(self, name: str) -> None:
+        self.run(f"dev resume {name}")
+
+    def wipe(self, host: str) -> None:
+        self.run(f"dev wipe {host}")
+
     def terminate(self, name: str) -> None:
         """Begins a planned stop."""
         self._record_crashes([name])

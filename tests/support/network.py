@@ -21,10 +21,12 @@ class Firewall:
         self._marks = {name: 1 << index for index, name in enumerate(process_names)}
         self._blocked_links: list[tuple[str, str, str]] = []
         self._lock = threading.Lock()
+        self._has_queues = False
         _run_nft([
             "add table ip faults",
             "add chain ip faults output { type filter hook output priority 0; }",
             "add chain ip faults input { type filter hook input priority 0; }",
+            "add chain ip faults queues { type filter hook output priority 0; }",
             *(f"add rule ip faults output meta skgid {self.group_ids[name]} "
               f"meta mark set {mark} ct mark set ct mark or {mark}"
               for name, mark in self._marks.items())])
@@ -51,6 +53,24 @@ class Firewall:
                     self._blocked_links.remove(entry)
                 self._apply_rules()
 
+    @contextmanager
+    def queue_packets(self, names: Sequence[str], bytes_per_second: int) -> Iterator[None]:
+        """Limits what each of `names` sends by delaying its packets. Blocks must not overlap."""
+        if not self._has_queues:
+            _run_tc("qdisc add dev lo root handle 1: htb")
+            self._has_queues = True
+        rules = []
+        for index, name in enumerate(names, 1):
+            _run_tc(f"class replace dev lo parent 1: classid 1:{index:x} "
+                    f"htb rate {bytes_per_second}bps quantum 65536")
+            rules.append(f"add rule ip faults queues meta skgid {self.group_ids[name]} "
+                         f"meta priority set 1:{index:x}")
+        _run_nft(rules)
+        try:
+            yield
+        finally:
+            _run_nft(["flush chain ip faults queues"])
+
     def separate_processes(self, names: Sequence[str], other_names: Sequence[str] | None = None
                            ) -> AbstractContextManager[None]:
         """Drops all packets between `names` and `other_names`, by default all other processes."""
@@ -67,6 +87,10 @@ class Firewall:
                            f"meta mark 0 ct mark {sender_mark | receiver_mark}{selector}"]
         _run_nft(["flush chain ip faults input",
                   *(f"add rule ip faults input {condition} drop" for condition in conditions)])
+
+
+def _run_tc(command: str) -> None:
+    subprocess.run(["tc", *command.split()], check=True)
 
 
 def _run_nft(commands: list[str]) -> None:
