@@ -56,9 +56,7 @@ absl::Status add_volume(PlacementClient& client, ImageArguments image,
   }
   image.format = get_stated_format(image);
   if (image.format.empty()) image.format = "raw";
-  proto::NamedVolumeRequest request;
-  request.set_name(source.volume());
-  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_idempotent(rpc::kShowVolume, request));
+  REMORA_ASSIGN_OR_RETURN(const auto volume, get_volume_status(client, source.volume()));
   if (volume.is_importing() && source.name().empty())
     return backup::make_importing_error(image.name);
   exports.push_back(

@@ -43,10 +43,7 @@ void list_blocks(Replica& replica, const proto::ReadSnapshotRequest& request,
   auto reply = [responder = std::move(responder)](IoError error,
                                                   const BlockListing& listing) mutable {
     if (error != IoError::kNone) return responder.fail(convert_to_status(error));
-    proto::ReadSnapshotResponse response;
-    response.set_end_block(listing.end_block.value());
-    for (const BlockRun& run : listing.runs) append_run(*response.mutable_runs(), run);
-    responder.reply(response);
+    responder.reply(encode_listing(listing));
   };
   if (request.kind() == proto::ReadSnapshotRequest::KIND_CURRENT_LISTING)
     return replica.list_blocks(blocks, min_version, std::move(reply));

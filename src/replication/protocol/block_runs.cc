@@ -27,6 +27,13 @@ absl::StatusOr<BlockRun> decode_run(const proto::BlockRun& message, BlockIndex f
   return run;
 }
 
+proto::ReadSnapshotResponse encode_listing(const BlockListing& listing) {
+  proto::ReadSnapshotResponse response;
+  response.set_end_block(listing.end_block.value());
+  for (const BlockRun& run : listing.runs) append_run(*response.mutable_runs(), run);
+  return response;
+}
+
 std::vector<BlockExtent> make_extents(BlockIndex first_block, const BlockListing& listing) {
   std::vector<BlockExtent> extents;
   const auto extend_to = [&](BlockIndex end_block, bool is_hole) {

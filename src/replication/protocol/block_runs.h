@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include "proto/peer.pb.h"
+#include "proto/snapshots.pb.h"
 #include "replication/protocol/wire.h"
 #include "store/contract/store.h"
 
@@ -15,6 +16,7 @@ void append_run(google::protobuf::RepeatedPtrField<proto::BlockRun>& runs, const
 absl::StatusOr<BlockRun> decode_run(const proto::BlockRun& message, BlockIndex first_block,
                                     BlockIndex end_block);
 
+proto::ReadSnapshotResponse encode_listing(const BlockListing& listing);
 // Describes the blocks from `first_block` to the end of `listing`.
 std::vector<BlockExtent> make_extents(BlockIndex first_block, const BlockListing& listing);
 

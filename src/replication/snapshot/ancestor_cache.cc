@@ -113,10 +113,7 @@ void AncestorCache::handle_request(const proto::ReadAncestorRequest& request,
       [responder = std::move(responder)](IoError error, const BlockListing& listing,
                                          Bytes /*data*/) mutable {
         if (error != IoError::kNone) return responder.fail(convert_to_status(error));
-        proto::ReadSnapshotResponse response;
-        response.set_end_block(listing.end_block.value());
-        for (const BlockRun& run : listing.runs) append_run(*response.mutable_runs(), run);
-        responder.reply(response);
+        responder.reply(encode_listing(listing));
       });
 }
 
