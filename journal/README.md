@@ -135,6 +135,7 @@ these files name are language models.
 - [external-assumptions](external-assumptions.md): Assumptions about etcd, RocksDB, the kernel and QEMU.
 - [promise-audit](promise-audit.md): Each release's audit of the four promises.
 - [destructive-steps](destructive-steps.md): Each step that destroys data, and its required evidence.
+- [code-structure](code-structure.md): Where rules, retries and command logic live.
 - [safety-review](safety-review.md): A review of the direct handover and of changed fault tests.
 - [test-review](test-review.md): Whether changed tests stayed as strict.
 - [hung-test](hung-test.md): A test that blocked CI for 32 minutes.
