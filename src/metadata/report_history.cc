@@ -1,6 +1,7 @@
 #include "metadata/report_history.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace remora::metadata {
 
@@ -20,8 +21,15 @@ void ReportHistory::record_storage(proto::HostReport report) {
 }
 
 void ReportHistory::record_owned_volumes(const proto::HostReport& report) {
-  proto::OwnedVolumeReport state;
+  // A replaced owner can coexist with its successor on this host until it reads the record.
+  std::map<uint64_t, const proto::OwnedVolumeReport*> newest_owners;
   for (const proto::OwnedVolumeReport& owned : report.owned_volumes()) {
+    const proto::OwnedVolumeReport*& newest = newest_owners[owned.volume_id()];
+    if (newest == nullptr || newest->epoch() < owned.epoch()) newest = &owned;
+  }
+  proto::OwnedVolumeReport state;
+  for (const proto::OwnedVolumeReport* newest : newest_owners | std::views::values) {
+    const proto::OwnedVolumeReport& owned = *newest;
     state = owned;
     state.clear_read_counts();
     update_entry(owned_volumes_, owned.volume_id(),

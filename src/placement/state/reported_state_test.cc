@@ -63,6 +63,17 @@ TEST_F(ReportedStateTest, SeesChangedAndRemovedVolumes) {
   EXPECT_EQ(state.find_owned_volume(VolumeId(1)), nullptr);
 }
 
+TEST_F(ReportedStateTest, SeesTheNewerOfTwoOwnersOfAVolumeInEitherOrder) {
+  host_report.mutable_owned_volumes(0)->set_epoch(7);
+  host_report.mutable_owned_volumes(1)->set_volume_id(1);
+  host_report.mutable_owned_volumes(1)->set_epoch(5);
+  EXPECT_THAT(poll_host(), ElementsAre(1));
+  EXPECT_EQ(state.find_owned_volume(VolumeId(1))->epoch(), 7);
+  host_report.mutable_owned_volumes()->SwapElements(0, 1);
+  EXPECT_THAT(poll_host(), IsEmpty());
+  EXPECT_THAT(reply.owned_volumes(), IsEmpty());
+}
+
 TEST_F(ReportedStateTest, ReceivesAllVolumesAgainAfterAFailedPoll) {
   poll_host();
   reply.Clear();
