@@ -54,10 +54,18 @@ VolumeMonitor::VolumeMonitor(Environment& environment)
         }
       })) {}
 
+void VolumeMonitor::mark_unrecoverable(VolumeId id) {
+  for (const auto& [other_id, volume] : volumes_) {
+    volume->is_unrecoverable |=
+        other_id == id || std::ranges::count(volume->record.lineage().ancestors(), id.value(),
+                                             &proto::Ancestor::volume_id) != 0;
+  }
+}
+
 std::vector<MonitoredVolume*> VolumeMonitor::list_live_volumes() {
   std::vector<MonitoredVolume*> volumes;
   for (const auto& [id, volume] : volumes_) {
-    if (!volume->is_deleted()) volumes.push_back(volume.get());
+    if (!volume->is_deleted() && !volume->is_unrecoverable) volumes.push_back(volume.get());
   }
   return volumes;
 }

@@ -34,6 +34,7 @@ struct MonitoredVolume {
   proto::VolumeRecord record;   // Keeps only its id, name and size after deletion.
   bool is_rolled_back = false;  // etcd has an older record than `record`, or none.
   uint64_t max_size_bytes = 0;  // Above the record's size if a recovery has undone a resize.
+  bool is_unrecoverable = false;
   ConfirmedChanges confirmed;
   DataChecker data;
   WitnessChecker witnesses;
@@ -76,10 +77,15 @@ class VolumeMonitor {
   // A recovery lacks stores, which may be those that have confirmed a change.
   void clear_confirmed_changes();
 
+  // Lost stores leave the volume's data unproven, and accepting its record would revive a fenced
+  // attachment. Exempts it and its clones from the checks after the faults.
+  void mark_unrecoverable(VolumeId id);
+
   // The volume must have existed.
   MonitoredVolume& get_volume(VolumeId id) { return *volumes_.at(id); }
   // Returns the newest volume of that name.
   MonitoredVolume& get_volume(const std::string& name) { return *volumes_by_name_.at(name); }
+  // Omits deleted and unrecoverable volumes.
   std::vector<MonitoredVolume*> list_live_volumes();
   // Deleted volumes that a recovery has rebuilt. Their records are not followed.
   std::vector<MonitoredVolume*> list_revived_volumes();

@@ -27,6 +27,7 @@ std::string describe_host_divergence(Cluster& cluster, Host& host) {
                               std::ranges::any_of(cluster.hosts, &Host::is_storage_damaged);
   for (const auto& [id, guest] : host.get_guests()) {
     if (may_be_omitted && guest->get_volume().is_deleted()) continue;
+    if (guest->get_volume().is_unrecoverable) continue;
     if (!guest->is_idle()) return fmt::format("guest request is pending: attachment={:016x}", id);
   }
   for (const auto& device : host.get_devices()) {
@@ -35,8 +36,8 @@ std::string describe_host_divergence(Cluster& cluster, Host& host) {
     if (cluster.parameters.loses_metadata && host.is_storage_damaged()) continue;
     for (const Replica* replica : device->get_store()->get_replicas()) {
       const ReplicaInfo& info = replica->get_info();
-      if (metadata::find_member(cluster.monitor.get_volume(info.volume_id).record, info.id) ==
-          nullptr) {
+      const MonitoredVolume& volume = cluster.monitor.get_volume(info.volume_id);
+      if (!volume.is_unrecoverable && metadata::find_member(volume.record, info.id) == nullptr) {
         return fmt::format("replica is leaked: replica={:016x}", info.id);
       }
     }

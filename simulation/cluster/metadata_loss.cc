@@ -299,8 +299,9 @@ bool MetadataLoss::accept_current_attachments(const proto::RecoveryReport& repor
     if (is_partial_ || (!is_data_current && !report.unsurveyed_hosts().empty())) continue;
     if (!volume.ownership.is_fenced_by_command(AttachmentId(volume.record.attachment().id()))) {
       accepted_volumes_.insert(entry.name());
-    } else if (!is_data_current) {
-      has_unacceptable_volume_ = true;
+    } else if (!is_data_current && !volume.is_unrecoverable) {
+      ++environment_.counters["record: unproven with a fenced attachment"];
+      cluster_.monitor.mark_unrecoverable(VolumeId(volume.record.id()));
     }
   }
   return accepted_volumes_.size() > previous_count;

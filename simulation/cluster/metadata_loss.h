@@ -34,9 +34,6 @@ class MetadataLoss {
   void resolve_unseen_stores(Operator& administrator);
   // True from a restore or readmission until the recovery has succeeded.
   bool is_pending() const { return is_pending_; }
-  // True if lost stores leave a volume unproven for ever, and accepting its record would revive a
-  // fenced attachment. The simulated operator has no procedure for that.
-  bool has_unacceptable_volume() const { return has_unacceptable_volume_; }
 
  private:
   void create_recovery();
@@ -74,7 +71,6 @@ class MetadataLoss {
   bool is_partial_ = false;  // The last recovery has lacked hosts or devices that will return.
   bool is_pending_ = false;
   bool has_readmitted_store_ = false;
-  bool has_unacceptable_volume_ = false;
   int repetition_count_ = 0;  // Of further recoveries after one with all hosts.
   recovery::Snapshot metadata_backup_;
   recovery::SnapshotReader backup_reader_;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "metadata/encoding.h"
 #include "simulation/cluster/convergence.h"
 
 namespace remora::sim {
@@ -11,6 +12,7 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kConvergenceTimeout = 180s;
 // Less than the timeout of a heartbeat, also on a fast clock.
 constexpr Duration kProgressTimeout = 2s;
+constexpr Duration kStableRecordDuration = 10s;
 constexpr int kMaxRepairRounds = 5;
 
 Parameters make_parameters(Random& random, Simulation::ParameterEditor edit_parameters) {
@@ -80,12 +82,8 @@ bool Simulation::run_faults() {
 
 bool Simulation::check_recovery() {
   cluster_.parameters.workload.is_running = false;
-  if (!converge_cluster()) return false;
-  if (metadata_loss_.has_unacceptable_volume()) {
-    ++environment_.counters["record: unproven with a fenced attachment"];
+  if (!converge_cluster() || !check_guest_reads() || !check_copies() || !check_snapshot_reads())
     return false;
-  }
-  if (!check_guest_reads() || !check_copies()) return false;
   for (const auto& host : cluster_.hosts) {
     for (const auto& device : host->get_devices()) device->check_store_id();
   }
@@ -98,52 +96,78 @@ bool Simulation::check_progress() {
     return false;
   for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
     if (!converge_cluster()) return false;
-    Guest* guest = cluster_.find_guest(*volume);
-    if (guest == nullptr || volume->record.size_bytes() < kBlockBytes) continue;
-    const std::string owner = volume->record.attachment().host();
-    std::vector<std::string> hosts;
-    for (const proto::Member& member : volume->record.members()) {
-      if (!member.is_excluded() && !member.is_unannounced()) hosts.push_back(member.host());
+    WriteOutcome outcome = write_with_three_members(*volume);
+    // A removal that was under way does not recur once the record is stable, unlike one that the
+    // blocked links cause.
+    if (outcome == WriteOutcome::kMemberLost) {
+      ++environment_.counters["check: write repeated after the loss of a member"];
+      if (!wait_for_stable_record(*volume)) return false;
+      outcome = write_with_three_members(*volume);
     }
-    while (hosts.size() > kCopyCount) {
-      const std::string host = environment_.get_random().draw_element(hosts);
-      std::erase(hosts, host);
-      environment_.fabric.block_link(owner, host);
-    }
-    const proto::VolumeRecord record = volume->record;
-    // A removal may have been under way, or a store may fail only at this write.
-    const auto is_lost = [&](const proto::Member& member) {
-      const proto::Member* current =
-          metadata::find_member(volume->record, ReplicaId(member.replica_id()));
-      const Host& host = cluster_.get_host(member.host());
-      return std::ranges::count(hosts, member.host()) != 0 &&
-             (current == nullptr || (current->is_excluded() && host.is_storage_damaged()));
-    };
-    const uint64_t& write_count = environment_.counters["guest: write"];
-    guest->schedule_request(RequestKind::kWrite, {0, kSectorsPerBlock});
-    if (!cluster_.run_until([&, count = write_count] { return write_count > count; },
-                            kProgressTimeout) &&
-        std::ranges::none_of(record.members(), is_lost)) {
-      environment_.report_violation("no progress with three usable members: volume={}",
-                                    volume->record.name());
-    }
-    environment_.fabric.heal_partitions();
+    if (outcome == WriteOutcome::kCommitted) continue;
+    environment_.report_violation("no progress with three usable members: volume={}",
+                                  volume->record.name());
   }
   return environment_.violation.empty();
 }
 
-bool Simulation::converge_cluster() {
-  return poll_until_resolved([this]() -> std::string {
-    if (metadata_loss_.has_unacceptable_volume()) return "";
-    metadata_loss_.resolve_unseen_stores(operator_);
-    wait_resolver_.resolve_waits(/*may_remove_host=*/!metadata_loss_.is_pending());
-    if (metadata_loss_.is_pending()) return "the metadata is not recovered";
-    if (operator_.get_pending_count() == 0) send_recovery_commands();
-    if (snapshot_client_.get_pending_count() > 0) return "a snapshot command or read is pending";
-    const std::string divergence = describe_divergence(cluster_);
-    return divergence.empty() && operator_.get_pending_count() > 0 ? "a command is pending"
-                                                                   : divergence;
+Simulation::WriteOutcome Simulation::write_with_three_members(MonitoredVolume& volume) {
+  Guest* guest = cluster_.find_guest(volume);
+  if (guest == nullptr || volume.record.size_bytes() < kBlockBytes) return WriteOutcome::kCommitted;
+  const proto::VolumeRecord record = volume.record;
+  std::vector<std::string> hosts;
+  for (const proto::Member& member : record.members()) {
+    if (!member.is_excluded() && !member.is_unannounced()) hosts.push_back(member.host());
+  }
+  while (hosts.size() > kCopyCount) {
+    const std::string host = environment_.get_random().draw_element(hosts);
+    std::erase(hosts, host);
+    environment_.fabric.block_link(record.attachment().host(), host);
+  }
+  const uint64_t& write_count = environment_.counters["guest: write"];
+  guest->schedule_request(RequestKind::kWrite, {0, kSectorsPerBlock});
+  const bool is_committed = cluster_.run_until(
+      [&, count = write_count] { return write_count > count; }, kProgressTimeout);
+  environment_.fabric.heal_partitions();
+  if (is_committed) return WriteOutcome::kCommitted;
+  // A store may fail only at this write.
+  const auto is_lost = [&](const proto::Member& member) {
+    const proto::Member* current =
+        metadata::find_member(volume.record, ReplicaId(member.replica_id()));
+    const Host& host = cluster_.get_host(member.host());
+    return std::ranges::count(hosts, member.host()) != 0 &&
+           (current == nullptr || (current->is_excluded() && host.is_storage_damaged()));
+  };
+  return std::ranges::any_of(record.members(), is_lost) ? WriteOutcome::kMemberLost
+                                                        : WriteOutcome::kStalled;
+}
+
+bool Simulation::wait_for_stable_record(const MonitoredVolume& volume) {
+  std::string encoding;
+  Duration change_time{};
+  return poll_until_resolved([&]() -> std::string {
+    const Duration now = environment_.scheduler.get_time();
+    std::string problem = continue_convergence();
+    const std::string current = metadata::encode_value(volume.record);
+    if (std::exchange(encoding, current) != current) change_time = now;
+    if (!problem.empty() || now >= change_time + kStableRecordDuration) return problem;
+    return fmt::format("the record keeps changing: volume={}", volume.record.name());
   });
+}
+
+bool Simulation::converge_cluster() {
+  return poll_until_resolved([this] { return continue_convergence(); });
+}
+
+std::string Simulation::continue_convergence() {
+  metadata_loss_.resolve_unseen_stores(operator_);
+  wait_resolver_.resolve_waits(/*may_remove_host=*/!metadata_loss_.is_pending());
+  if (metadata_loss_.is_pending()) return "the metadata is not recovered";
+  if (operator_.get_pending_count() == 0) send_recovery_commands();
+  if (snapshot_client_.get_pending_count() > 0) return "a snapshot command or read is pending";
+  const std::string divergence = describe_divergence(cluster_);
+  return divergence.empty() && operator_.get_pending_count() > 0 ? "a command is pending"
+                                                                 : divergence;
 }
 
 // What remora leaves to the operator: a VM on a lost host, an unfinished migration or
@@ -214,6 +238,24 @@ bool Simulation::check_copies() {
     if (round == kMaxRepairRounds) environment_.report_violation("stored data stays unreadable");
   }
   return false;
+}
+
+// The reads during the faults may fail. These must succeed, also through a clone's ancestors.
+bool Simulation::check_snapshot_reads() {
+  std::optional<uint64_t> initial_failure_count;
+  return poll_until_resolved([&]() -> std::string {
+    if (snapshot_client_.get_pending_count() > 0) return "a snapshot read is pending";
+    const uint64_t failure_count = snapshot_client_.get_failed_read_count();
+    if (std::exchange(initial_failure_count, failure_count) == failure_count) return "";
+    for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+      for (const proto::Snapshot& snapshot : volume->record.snapshots()) {
+        if (snapshot.deletion_id() == 0) snapshot_client_.read_snapshot(*volume, snapshot);
+      }
+    }
+    const bool is_finished = snapshot_client_.get_pending_count() == 0 &&
+                             snapshot_client_.get_failed_read_count() == failure_count;
+    return is_finished ? "" : "a snapshot is unreadable";
+  });
 }
 
 bool Simulation::check_reports() {

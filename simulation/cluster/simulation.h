@@ -47,10 +47,18 @@ class Simulation {
   SimulationResult get_result() const;
 
  private:
+  enum class WriteOutcome : uint8_t { kCommitted, kMemberLost, kStalled };
+
+  // kMemberLost: the write stalled, and one of the three was removed or its damaged store failed.
+  WriteOutcome write_with_three_members(MonitoredVolume& volume);
+  bool wait_for_stable_record(const MonitoredVolume& volume);
   bool converge_cluster();
+  // Takes the operator's next steps. Returns the first remaining problem, or an empty string.
+  std::string continue_convergence();
   void send_recovery_commands();
   bool check_guest_reads();
   bool check_copies();
+  bool check_snapshot_reads();
   bool check_reports();
   bool run_command(Command command, MonitoredVolume& volume);
   std::string draw_live_host();

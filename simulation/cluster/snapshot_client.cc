@@ -39,6 +39,11 @@ SnapshotClient::SnapshotClient(Cluster& cluster, Operator& administrator)
                 [this](const std::string& host) { return cluster_.get_host(host).get_address(); }) {
 }
 
+size_t SnapshotClient::get_pending_count() const {
+  const auto is_awaited = [](const Read& read) { return !read.volume.is_unrecoverable; };
+  return pending_count_ + std::ranges::count_if(reads_, is_awaited);
+}
+
 void SnapshotClient::start_random_commands() {
   is_active_ = true;
   schedule_random_command();
@@ -120,7 +125,11 @@ std::string SnapshotClient::create_snapshots(const std::vector<MonitoredVolume*>
     snapshot.set_name(name);
     min_sequences.push_back(volume->durability.get_commit_point());
   }
-  call_leader(rpc::kCreateSnapshots, request, [=](const proto::SnapshotList& list) {
+  call_leader(rpc::kCreateSnapshots, request, [=, this](const proto::SnapshotList& list) {
+    if (list.snapshots_size() != std::ssize(volumes)) {
+      return environment_.report_violation("a group is incomplete: name={} snapshot_count={}", name,
+                                           list.snapshots_size());
+    }
     std::map<MonitoredVolume*, const SnapshotChecker::State*> group;
     for (int index = 0; index < list.snapshots_size(); ++index) {
       const auto* state = volumes[index]->snapshots.acknowledge_creation(list.snapshots(index).id(),
@@ -155,9 +164,15 @@ std::string SnapshotClient::create_clone(const MonitoredVolume& parent,
   request.mutable_parent()->set_volume(parent.record.name());
   request.mutable_parent()->set_name(snapshot.name());
   request.set_size_bytes(parent.record.size_bytes());
-  call_leader(rpc::kCloneVolume, request, [this](const proto::VolumeStatus& clone) {
+  call_leader(rpc::kCloneVolume, request, [=, this](const proto::VolumeStatus& status) {
+    MonitoredVolume& clone = cluster_.monitor.get_volume(status.name());
+    // The checkers take the clone's initial content from the parent that its record names.
+    const auto& ancestors = clone.record.lineage().ancestors();
+    const bool has_parent = !ancestors.empty() && ancestors[0].snapshot_id() == snapshot.id();
+    if (!has_parent && !clone.is_deleted() && !clone.record.lineage().has_flattened_sequence())
+      return environment_.report_violation("a clone has another parent: volume={}", status.name());
     if (!is_active_) return;
-    operator_.send_command(Command::kAttach, cluster_.monitor.get_volume(clone.name()),
+    operator_.send_command(Command::kAttach, clone,
                            environment_.get_random().draw_element(cluster_.hosts)->get_name());
   });
   return request.name();
@@ -198,8 +213,11 @@ void SnapshotClient::continue_read(std::list<Read>::iterator read) {
   read->remaining_ranges.pop_back();
   read->reader->read_blocks(blocks, [=, this](IoError error, const BlockListing&, Bytes data) {
     ++environment_.counters[error == IoError::kNone ? "snapshot: read" : "snapshot: failed read"];
-    if (error == IoError::kNone)
+    if (error == IoError::kNone) {
       read->volume.snapshots.check_blocks(read->snapshot_id, blocks.begin, data);
+    } else {
+      ++failed_read_count_;
+    }
     continue_read(read);
   });
 }

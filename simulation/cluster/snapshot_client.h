@@ -27,8 +27,9 @@ class SnapshotClient {
   // Reads every window through the production reader.
   void read_snapshot(MonitoredVolume& volume, const proto::Snapshot& snapshot);
 
-  // Of commands and reads.
-  size_t get_pending_count() const { return pending_count_ + reads_.size(); }
+  // Of commands and reads, except the reads of unrecoverable volumes.
+  size_t get_pending_count() const;
+  uint64_t get_failed_read_count() const { return failed_read_count_; }
   // The result of the command that completed last.
   const absl::Status& get_last_status() const { return last_status_; }
 
@@ -58,6 +59,7 @@ class SnapshotClient {
   std::list<Read> reads_;
   bool is_active_ = false;
   size_t pending_count_ = 0;
+  uint64_t failed_read_count_ = 0;
   uint64_t group_count_ = 0;
   uint64_t clone_count_ = 0;
   absl::Status last_status_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/sinks/base_sink.h>
 
+#include <cstdlib>
+
 #include "simulation/io/process.h"
 
 namespace remora::sim {
@@ -28,7 +30,7 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 TraceLogger::TraceLogger(const Scheduler& scheduler, spdlog::level::level_enum level) {
   auto logger =
       std::make_shared<spdlog::logger>("simulation", std::make_shared<TraceSink>(scheduler));
-  logger->set_level(level);
+  logger->set_level(std::getenv("REMORA_SIM_TRACE") != nullptr ? spdlog::level::debug : level);
   spdlog::set_default_logger(std::move(logger));
 }
 
