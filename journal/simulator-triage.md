@@ -19,7 +19,7 @@ The one loss came from none of the four. A seed reproduces only on its commit, s
 | 28005 | No recovery | Two of three stores and etcd were lost, and the remaining record named a fenced attachment. The operator refuses to accept that, so the seed now ends early and is counted. | Operator |
 
 A third run of 57,000 seeds had four failures and no loss. In two, a member was removed or failed during the progress check. In one, the operator did not replace a lost host that a
-recovery awaited. The fourth is open: abandoned verifications keep running, and delay a new one beyond its timeout.
+recovery awaited. In the fourth, abandoned verifications delayed a new one beyond its timeout.
 
 ## Wrong guesses
 
@@ -34,9 +34,17 @@ A reviewer who only read the changes found that the fix for seed 50892 covered a
 hid its store's id in the same way. The host now waits for that too, so after a recovery a dead device must be removed from `data_directory`
 before its host starts. The simulator's devices never fail an inspection, so only `node_test` covers it.
 
-These findings are open:
+## Later findings
 
-- A seed that ends early, because the operator cannot accept an unproven volume, skips the final checks of all volumes. It should exempt only that one.
-- The progress check excuses a stall after any removal of a selected member, also a wrong one.
-- `ThreeCopiesAreCompleteAfterTheMaxDuration` allows five more seconds than its predecessor.
-- `report_history.cc` keeps one entry for each volume. If a host can have two owners of one volume, the serving one could be hidden. That state was not shown to be reachable.
+| Finding | Change |
+|---|---|
+| A seed whose operator could not accept an unproven volume skipped the final checks of all volumes. | Only that volume and its clones are exempt. |
+| The progress check excused a stall after any removal of a selected member. | It waits for a stable record and repeats the write, which must then commit. A removal that the blocked links cause would recur. No repetition occurred in 12,000 seeds. |
+| `ThreeCopiesAreCompleteAfterTheMaxDuration` allowed five more seconds than its predecessor. | The source must again receive writes at the old deadline, unless it has been removed. |
+| `report_history.cc` kept the last of a host's owners of a volume, in the order of their random ids. | It keeps the one with the highest epoch. The state was not reproduced on a cluster. |
+| Abandoned verifications delayed a new one. | A verification [cancels the earlier one](snapshot-protocol.md#abandoned-verifications). |
+
+Seeds reach the first case about once in 50,000. To test the exemption, a temporary build lost etcd and up to two stores in every seed, and refused half
+of the unproven volumes: 126 exemptions in 1,000 seeds, and two failures. One was a snapshot read of the exempt volume, which is now exempt too.
+The other is a gap of the simulated operator that remains: with three hosts, one store rolled back and another wiped, it repeats the recovery
+and never discards the rolled-back store.

@@ -105,3 +105,38 @@ It did not compare their assertions line by line.
 | Expected failures of N2, L13 and G62 | Passing tests of their fixes, and of the reuse of retained replicas |
 | Recovery proofs that counted hosts | Proofs by witnesses |
 | `MovesBlocksWithoutReadingTheirPages` | Nothing with the same bound. The page log's test bounds the cost of each change. |
+
+## Review of the changes since 456d18c4
+
+A model reviewer who wrote none of them read every hunk that removed a line from a test, a fixture, a checker or a model, except in `simulation/hosts` and
+`simulation/fleet` and the deleted `fast_cipher_test.cc`. It also read the snapshot and clone checkers.
+
+| Change | Verdict |
+|---|---|
+| f8ed2e87 | **Narrower:** it replaced the attach of a detached volume from a rolled-back record by a restart. The product refuses both; only the checker could not follow that guest. Both now run. |
+| 18bcb50f | As strict. It moved three scenarios' faults behind the member probe, but missed `roll_back_forced_attach`, whose claims the probe then refused before any takeover. That is corrected. |
+| eaf2f31c | Adds a test, which its mutation fails. |
+| `ReadFindsAVersionThatACheckpointMovesBetweenTwoLookups` | **Weaker:** it no longer detected its mutation, because a page's location is read before the hook ran. The commit now also follows the row's lookup. |
+| Snapshot checker | **Weak:** every read through the production reader could fail, and a reply could omit part of a group. Both are violations now; the former after the faults. |
+| Clone checker | **Weak:** it took the parent from the clone's own record. That is now compared with the request. |
+| `DenseChunkTravelsInFullSlices`, the throttle's minimum rates, `BackgroundReadSubmitsItsScatteredBlocksTogether` | Looser or removed together with the behavior. They bound costs, not safety. |
+| Cleaner tests without recycling | As strict for the cleaner. |
+| Recovery tests that forced an attach with two of four members | Inverted, as the quorum requires. Their guests' checks are unchanged. |
+| All others | As strict or stricter. |
+
+### Fourth run of the mutations
+
+At f8048bc1, 181 of 195 rules were detected, with a limit of 4,000 seeds each. The two redundant ones passed 500 seeds. No product fault was
+found, but twelve more rules had lost their detectors while every test passed:
+
+| Rules | Cause | Change |
+|---|---|---|
+| `fill_carries_release`, `distrust_unconfirmed`, `raise_promise_at_boot` | Two of four members are no longer a quorum, so the takeover waited anyway. | The scenarios have five hosts. |
+| `takeover_needs_quorum` | The member probe refused the claim. | The partition follows the claim. |
+| `seal_needs_running_member`, `seal_needs_one_reply`, `seal_reaches_witnesses` | The quorum of witnesses blocks the same takeover. | The mutations remove it too. No schedule was found that needs one of these rules beside the quorum. |
+| `trim_cancels_fill` | A fill now reads listed versions, and the store refuses a dropped one. | The mutation removes both checks. |
+| `read_page_before_history` | See above. | |
+| `recycle_after_confirmation` | The test ended at any failed write, also at a failure of the store. | It requires a healthy store. |
+| `drain_abandons_nothing`, `fill_fails_on_damage` | The edits applied, but no longer compiled. | Corrected. |
+
+All twelve are detected after these changes.

@@ -65,6 +65,7 @@ class LogSheddingTest : public ScenarioFixture {
   // Returns whether the replica on `host` receives the owner's next writes.
   bool receives_writes(Host& host) {
     const auto get_highest = [](Host& member) {
+      if (member.get_device().get_store()->get_replicas().empty()) return Sequence();
       return get_replica(member).get_coverage().get_highest_sequence();
     };
     const Sequence before = get_highest(get_owner());
@@ -133,7 +134,8 @@ TEST_P(LogSheddingTest, ThreeCopiesAreCompleteAfterTheMaxDuration) {
   ASSERT_FALSE(receives_writes(*source));
   ASSERT_TRUE(simulation->run_for(4s));
   ASSERT_NO_FATAL_FAILURE(run_congested_writes(1s));
-  ASSERT_NO_FATAL_FAILURE(run_writes(5s));
+  EXPECT_TRUE(receives_writes(*source) || get_role(*source) == proto::ROLE_UNSPECIFIED);
+  ASSERT_NO_FATAL_FAILURE(run_writes(4s));
   std::vector<Host*> full_hosts = list_hosts(proto::ROLE_FULL);
   if (get_role(*destination) == proto::ROLE_FULL) full_hosts.push_back(destination);
   ASSERT_EQ(full_hosts.size(), kCopyCount);

@@ -96,13 +96,13 @@ TEST_P(SafetyRuleTest, UnansweredAbortDoesNotTakeOverFromADestinationThatHasWrit
 }
 
 TEST_P(SafetyRuleTest, RolledBackMemberRejectsAFencedOwner) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   StorageSnapshot snapshot = prepare_rollback(*spare);
   owner->get_key_values().set_reachable(false);
-  // The takeover seals two members, and cannot record the epoch as opened.
+  // The takeover seals three members, and cannot record the epoch as opened.
   simulation->get_operator().send_command(Command::kForcedAttach, *volume, second_peer->get_name());
   ASSERT_TRUE(cluster->run_until([&] { return volume->record.is_forced(); }, 1s));
-  partition_hosts({owner, first_peer}, {second_peer, spare});
+  partition_hosts({owner, first_peer}, {second_peer, spare, second_spare});
   const Replica& replica = *spare->get_device().get_store()->get_replicas().at(0);
   ASSERT_TRUE(cluster->run_until(
       [&] { return replica.get_promised_epoch() > Epoch(volume->record.opened_epoch()); }, 10s));
@@ -118,13 +118,15 @@ TEST_P(SafetyRuleTest, RolledBackMemberRejectsAFencedOwner) {
 }
 
 TEST_P(SafetyRuleTest, TakeoverDoesNotRelyOnARestartedMemberAlone) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   StorageSnapshot snapshot = prepare_rollback(*second_peer);
-  partition_hosts({owner}, {spare});
+  partition_hosts({owner}, {spare, second_spare});
   ASSERT_TRUE(write_block(*owner));
 
-  // Of the three members that acknowledged the write, only the rolled-back one answers.
-  get_fabric().reset_streams(owner->get_name(), spare->get_name());
+  // Of the three members that acknowledged the write, only the rolled-back one answers. With the
+  // spares, it is a quorum of witnesses.
+  for (const Host* host : {spare, second_spare})
+    get_fabric().reset_streams(owner->get_name(), host->get_name());
   owner->get_process().crash();
   first_peer->get_process().crash();
   restart_from_snapshot(*second_peer, std::move(snapshot));
@@ -134,14 +136,14 @@ TEST_P(SafetyRuleTest, TakeoverDoesNotRelyOnARestartedMemberAlone) {
 }
 
 TEST_P(SafetyRuleTest, TakeoverFindsAReleaseThatAMemberReceivedByFill) {
-  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   Host& destination = *first_peer;
   ASSERT_TRUE(run_command(Command::kPrepareMigration, destination));
 
-  // The release misses the spare, and the destination cannot record the handover.
+  // The release misses the spares, and the destination cannot record the handover.
   StorageSnapshot snapshot = prepare_rollback(*second_peer);
   destination.get_key_values().set_reachable(false);
-  partition_hosts({owner}, {spare});
+  partition_hosts({owner}, {spare, second_spare});
   ASSERT_TRUE(run_command(Command::kMigrate, destination));
   ASSERT_TRUE(simulation->run_for(100ms));
   restart_from_snapshot(*second_peer, std::move(snapshot));

@@ -83,6 +83,19 @@ TEST_P(SnapshotScenarioTest, TakeoverFromARecordWithoutASnapshotIsRefused) {
   expect_snapshot_after_recovery();
 }
 
+TEST_P(SnapshotScenarioTest, AttachFromARecordWithoutASnapshotIsRefused) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  const KeyValue entry = read_record_entry();
+  ASSERT_TRUE(create_snapshot());
+  roll_back_record(entry);
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_FALSE(run_command(Command::kAttach, *owner));
+  const proto::VolumeRecord record = cluster->monitor.read_record(*volume);
+  EXPECT_LT(record.opened_epoch(), record.epoch());
+  expect_snapshot_after_recovery();
+}
+
 TEST_P(SnapshotScenarioTest, SnapshotSurvivesTheLossOfEtcdAndTwoHosts) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
   ASSERT_TRUE(create_snapshot());

@@ -38,13 +38,23 @@ class WitnessScenarioTest : public IdleClusterFixture {
   // that neither from them nor from etcd, which returns to its earlier state. Returns whether the
   // command has succeeded.
   bool roll_back_forced_attach(Hosts hosts) {
-    isolate_hosts(hosts);
     for (const auto& host : cluster->hosts)
       host->get_key_values().set_reachable(std::ranges::count(hosts, host.get()) != 0);
     EXPECT_TRUE(simulation->run_for(10ms));
     const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
-    const bool is_attached = run_command(Command::kForcedAttach, **hosts.begin());
+    Operator& client = simulation->get_operator();
+    client.send_command(Command::kForcedAttach, *volume, (*hosts.begin())->get_name());
+    // An earlier partition would fail the claimant's probe, so that no takeover would start.
+    EXPECT_TRUE(cluster->run_until([&] { return volume->record.is_forced(); }, 1s));
+    isolate_hosts(hosts);
+    const bool is_attached =
+        cluster->run_until([&] { return client.get_pending_count() == 0; }, 5s) &&
+        client.get_last_status().ok();
     if (is_attached) std::ignore = write_block(**hosts.begin());
+    for (const Host* host : hosts) {  // The end of the partition would deliver the seal.
+      for (const auto& other : cluster->hosts)
+        get_fabric().reset_streams(host->get_name(), other->get_name());
+    }
     crash_hosts(hosts);
     stop_placement();
     cluster->monitor.ignore_outdated_records();

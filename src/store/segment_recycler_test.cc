@@ -140,6 +140,8 @@ TEST_F(SegmentRecyclerTest, KeepsTheBlocksThatAnUnconfirmedCheckpointFrees) {
   scheduler.run_for(1min);
   ASSERT_TRUE(map_state.rows != previous_rows);
   for (uint64_t block = 0; write(block, 1) == IoError::kNone; ++block) continue;
+  // An early reuse of the summaries may also fail the check of the live count.
+  EXPECT_EQ(store->get_health(), absl::OkStatus());
 }
 
 TEST_F(SegmentRecyclerTest, AbsentSummaryFailsTheStoreInsteadOfFreeingItsBlocks) {

@@ -126,6 +126,7 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader, privat
     state_.read_count += keys.size();
     Rows rows;
     for (const std::string& key : keys) rows.push_back(find_row(key));
+    if (state_.after_row_lookup) state_.after_row_lookup();
     return rows;
   }
 

@@ -30,7 +30,8 @@ struct SimulatedMapState {
   // An update then stops before it writes its batch, and sets `finish_commit` to the remainder.
   bool holds_commit = false;
   std::function<void()> finish_commit;
-  std::function<void()> before_lookup;  // May continue an update, as another thread does.
+  std::function<void()> before_lookup;     // May continue an update, as another thread does.
+  std::function<void()> after_row_lookup;  // The same, before the next page's location is read.
 };
 
 // Returns a deterministic database over `state`, which must outlive it. Its destruction is a power

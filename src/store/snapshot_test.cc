@@ -154,7 +154,8 @@ TEST_F(SnapshotTest, ReadOfAListedVersionStaysInItsInterval) {
 }
 
 TEST_F(SnapshotTest, ReadFindsAVersionThatACheckpointMovesBetweenTwoLookups) {
-  for (const int old_lookup_count : {0, 1}) {
+  // The commit precedes the first or the second lookup, or follows that of the history row.
+  for (const int old_lookup_count : {0, 1, 2}) {
     const Sequence version = write_version(0);
     const Sequence snapshot = create_snapshot();
     run_checkpoint();
@@ -167,9 +168,12 @@ TEST_F(SnapshotTest, ReadFindsAVersionThatACheckpointMovesBetweenTwoLookups) {
     map_state.before_lookup = [&] {
       if (lookup_count++ == old_lookup_count) std::exchange(map_state.finish_commit, {})();
     };
+    map_state.after_row_lookup = [&] {
+      if (old_lookup_count == 2) std::exchange(map_state.finish_commit, {})();
+    };
     EXPECT_EQ(read_snapshot_version(snapshot, 0), version);
     EXPECT_EQ(lookup_count, 2);
-    map_state.before_lookup = {};
+    map_state.before_lookup = map_state.after_row_lookup = {};
     map_state.holds_commit = false;
     run_checkpoint();
   }

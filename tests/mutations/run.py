@@ -58,9 +58,9 @@ def load_mutations() -> dict[str, Mutation]:
 
 
 def check_documentation(names: Iterable[str]) -> None:
-    text = (REPOSITORY_DIRECTORY / "docs" / "testing.md").read_text()
+    text = (REPOSITORY_DIRECTORY / "docs" / "mutations.md").read_text()
     if missing_names := [name for name in names if f"`{name}`" not in text]:
-        sys.exit(f"docs/testing.md does not list these rules: {', '.join(missing_names)}")
+        sys.exit(f"docs/mutations.md does not list these rules: {', '.join(missing_names)}")
 
 
 def configure_copy(directory: Path) -> None:
