@@ -225,6 +225,17 @@ def check_idle_volume(volume: Volume, host: str) -> None:
     volume.run("detach")
 
 
+def find_misreported_hosts(cluster: DeployedCluster) -> list[str]:
+    """Compares the hosts' reports, which arrive as deltas, with the volumes' members and owners."""
+    statuses = [cluster.run(f"volume show {volume['name']}")
+                for volume in cluster.run("volume list")["volumes"]]
+    member_counts = Counter(member["host"] for status in statuses for member in status["members"])
+    return [str(host) for host in cluster.run("host list")["hosts"]
+            if host["replica_count"] != member_counts[host["name"]]
+            or set(host["attached_volumes"]) != {status["name"] for status in statuses
+                                                 if status["owner"] == host["name"]}]
+
+
 @contextmanager
 def run_busy_volume(cluster: DeployedCluster, write_rate: int) -> Iterator[None]:
     """Ages the stores with requests of up to 128 KiB. `remora-bench` checks every read."""
@@ -262,6 +273,8 @@ def run_rounds(cluster: DeployedCluster, firewall: Firewall, arguments: argparse
         for volume in idle_volumes:
             check_idle_volume(volume, HOST_NAMES[seed % len(HOST_NAMES)])
             volume.wait_until_converged()
+        wait_until(lambda: find_misreported_hosts(cluster), lambda hosts: not hosts,
+                   "each host to report exactly its members")
         shutil.rmtree(history_directory)
         assert not cluster.find_crashes(), cluster.find_crashes()
         counts += current_round.counts
