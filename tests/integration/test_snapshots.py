@@ -63,6 +63,14 @@ def test_relocated_copy_alone_serves_the_snapshots_of_a_resized_volume(cluster):
     check_snapshots(cluster, contents, host)
 
 
+def test_drain_finishes_after_an_attach_of_a_snapshot(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run("snapshot create db@first")
+    guest.volume.wait_until_converged()
+    check_snapshots(cluster, {"db@first": bytes(guest.expected)})
+    cluster.run(f"host drain {guest.volume.get_remote_hosts()[0]} --wait")
+
+
 def test_recovery_of_the_metadata_keeps_snapshots(cluster):
     guest, contents = create_history(cluster)
     guest.volume.run("detach")

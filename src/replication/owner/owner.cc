@@ -212,7 +212,8 @@ void Owner::handle_record_change() {
     end_epoch(absl::AbortedError(fmt::format("epoch {} has begun", stored.epoch())));
   } else if (phase_ != Phase::kClaiming && Epoch(stored.epoch()) == get_epoch() &&
              (stored.swap_token() != record_.swap_token() ||
-              stored.snapshots_version() != record_.snapshots_version())) {
+              stored.snapshots_version() != record_.snapshots_version() ||
+              get_record_revision() != record_revision_)) {
     adopt_record();
   }
 }

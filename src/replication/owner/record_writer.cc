@@ -32,7 +32,14 @@ void RecordWriter::await_changes(StatusCallback done) {
 }
 
 void RecordWriter::adopt_snapshots(const metadata::VersionedVolume& volume) {
-  if (volume.record.snapshots_version() <= volume_.record.snapshots_version()) return;
+  // A snapshot's attach or detach changes neither the version nor the token, which may be that of a
+  // swap whose reply has not arrived.
+  const uint64_t token = volume.record.swap_token();
+  const bool follows_own_swap =
+      volume.revision > volume_.revision &&
+      (token == volume_.record.swap_token() || token == proposed_.swap_token());
+  if (!follows_own_swap && volume.record.snapshots_version() <= volume_.record.snapshots_version())
+    return;
   submit_change(
       [this, volume](proto::VolumeRecord& record) {
         if (volume.revision > volume_.revision && volume.record.epoch() == record.epoch() &&

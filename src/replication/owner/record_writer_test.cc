@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/command_token.h"
+#include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "simulation/io/simulated_key_value_store.h"
 #include "simulation/io/simulated_network.h"
@@ -67,6 +68,23 @@ class RecordWriterTest : public testing::TestWithParam<bool> {
   std::optional<RecordWriter> writer;
   std::optional<absl::StatusCode> result_code;
 };
+
+// Its reply to a member change compares revisions. The parameter says whether a swap is in flight.
+TEST_P(RecordWriterTest, AdoptsAnUnversionedChangeOfThePlacementService) {
+  if (GetParam()) {
+    writer->submit_change(resize_volume, make_completion());
+    while (etcd.read(key).revision == writer->get_volume().revision) scheduler.run_for(1us);
+    ASSERT_FALSE(writer->is_idle());
+  }
+  metadata::VersionedVolume volume =
+      *metadata::decode_versioned<proto::VolumeRecord>(etcd.read(key));
+  proto::VolumeRecord next = volume.record;
+  next.add_snapshots()->add_attached_hosts("host1");
+  volume = {next, etcd.execute(metadata::make_volume_transaction(volume, &next))->revision};
+  writer->adopt_snapshots(volume);
+  scheduler.run_for(1s);
+  EXPECT_EQ(writer->get_volume().revision, volume.revision);
+}
 
 TEST_P(RecordWriterTest, CancelsAnExpiredSwapThatIsStillInFlight) {
   client.delay_next_put(key, 30s);
