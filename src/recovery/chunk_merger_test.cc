@@ -35,6 +35,7 @@ struct FakeReplica {
   std::vector<Write> tail;
   Epoch tail_epoch{2};
   bool is_unconfirmed = false;
+  bool commits_before_tail_read = false;
 };
 
 // The volume has members on hosts "a" to "d". Those without a replica are missing.
@@ -93,6 +94,10 @@ class SalvageTest : public testing::Test, public ReplicaReader {
 
   Result<proto::ReadTailResponse> read_tail(const std::string& host,
                                             const proto::ReadTailRequest& request) override {
+    if (FakeReplica& replica = replicas.at(host); replica.commits_before_tail_read) {
+      for (const auto& write : std::exchange(replica.tail, {})) replica.commit_writes({write});
+      return convert_to_status(IoError::kOutdated);
+    }
     const auto write = *std::ranges::find(replicas.at(host).tail, request.sequence(),
                                           &FakeReplica::Write::sequence);
     if (write.value == kDamaged) return absl::DataLossError("checksum mismatch");
@@ -151,6 +156,14 @@ TEST_F(SalvageTest, MergesAnOutdatedCopyWithASpareAndItsTail) {
   replicas.at("d").tail = {{7, 5000, 'f'}, {8, 2, kZeroed}, {10, 3, 'x'}};
   EXPECT_EQ(salvage_content(), (Content{{0, 'e'}, {3, 'd'}, {5000, 'f'}}));
   EXPECT_EQ(survey.end, Sequence(8));
+  EXPECT_TRUE(survey.outdated_chunks.empty());
+}
+
+TEST_F(SalvageTest, SurveysAgainIfAReportedTailIsCommitted) {
+  FakeReplica& replica = add_replica("a");
+  replica.tail = {{1, 0, 'a'}, {2, 1, 'b'}};
+  replica.commits_before_tail_read = true;
+  EXPECT_EQ(salvage_content(), (Content{{0, 'a'}, {1, 'b'}}));
   EXPECT_TRUE(survey.outdated_chunks.empty());
 }
 

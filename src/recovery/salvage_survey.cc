@@ -139,9 +139,7 @@ ChunkSet find_outdated_chunks(const SalvageSurvey& survey) {
   return chunks;
 }
 
-}  // namespace
-
-absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record) {
+absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::VolumeRecord record) {
   SalvageSurvey survey{.record = std::move(record)};
   std::string causes;
   for (const proto::Member& member : survey.record.members()) {
@@ -165,6 +163,17 @@ absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::Volum
   }
   survey.outdated_chunks = find_outdated_chunks(survey);
   return survey;
+}
+
+}  // namespace
+
+// An owner that can no longer write still sends its commit point, which ends a reported tail.
+absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record) {
+  for (int attempt = 0; attempt < record.members_size(); ++attempt) {
+    auto survey = attempt_survey(reader, record);
+    if (!absl::IsOutOfRange(survey.status())) return survey;
+  }
+  return attempt_survey(reader, std::move(record));
 }
 
 absl::StatusOr<SalvageSurvey> survey_sources(ReplicaReader& reader,
