@@ -19,6 +19,10 @@ constexpr double kRelativeTolerance = 0.05;
 constexpr double kAbsoluteTolerance = 0.01;
 // The cluster counts as filling for this long after its usage has risen by kAbsoluteTolerance.
 constexpr Duration kFillingPeriod = 10s;
+// Exceeds the time for which a rate can be outdated after a move.
+constexpr Duration kMinHotDuration = 60s;
+// Of the source's request rate, which the target of a busy copy may then have.
+constexpr uint64_t kMaxTargetRatePercent = 75;
 
 double get_share(const HostView& host, uint64_t bytes) {
   return static_cast<double>(bytes) /
@@ -28,6 +32,12 @@ double get_share(const HostView& host, uint64_t bytes) {
 double get_usage(const HostView* host) { return get_share(*host, host->get_bytes_after_copies()); }
 
 bool is_any_host(const HostView& /*host*/) { return true; }
+
+// Returns the request rate that the store for a new copy of `copy_bytes` on `host` has now.
+uint64_t get_target_request_rate(const HostView& host, uint64_t copy_bytes) {
+  const StoreView* store = host.choose_store(copy_bytes);
+  return store != nullptr ? host.get_request_rate(*store) : 0;
+}
 
 bool needs_relief(const StoreView& store) {
   return store.is_in_service() && (store.is_overfull() || store.is_nearly_full);
@@ -105,7 +115,7 @@ void Balancer::start_round() {
   for (const auto& [name, host] : context_.hosts.get_hosts()) {
     const auto is_source = [&](const StoreView& store) {
       return needs_relief(store) || will_be_overfull(host, store) ||
-             must_reduce_provisioning(host, store);
+             must_reduce_provisioning(host, store) || stays_hot(store);
     };
     if (host.is_in_service() && std::ranges::any_of(host.stores, is_source)) {
       sources.push_back(&host);
@@ -138,14 +148,43 @@ bool Balancer::must_reduce_provisioning(const HostView& host, const StoreView& s
 void Balancer::relieve_store(const HostView& source, const StoreView& store) {
   const bool reduces_provisioning = must_reduce_provisioning(source, store);
   const bool needs_space = needs_relief(store) || will_be_overfull(source, store);
-  if ((!needs_space && !reduces_provisioning) || targets_.empty()) return;
+  if ((!needs_space && !reduces_provisioning && !stays_hot(store)) || targets_.empty()) return;
   const Instant now = context_.loop.get_time();
   FailedRelief& failure = failed_reliefs_[store.id];
   if (now < failure.retry_time && store.live_bytes < failure.retry_live_bytes) return;
   if (reduces_provisioning && reduce_provisioning(source, store)) return;
-  if (!needs_space || !evict_copy(source, store)) {
-    failure = {now + kReliefRetryInterval, store.live_bytes + store.capacity_bytes / 100};
-  }
+  if (needs_space && evict_copy(source, store)) return;
+  if (stays_hot(store) && move_busy_copy(source, store)) return;
+  failure = {now + kReliefRetryInterval, store.live_bytes + store.capacity_bytes / 100};
+}
+
+bool Balancer::stays_hot(const StoreView& store) const {
+  const Instant now = context_.loop.get_time();
+  return store.is_in_service() && store.hot_since && !is_evicting_ &&
+         now >= std::max(*store.hot_since, last_drain_time_) +
+                    std::max(quiet_period_, kMinHotDuration);
+}
+
+// Each move lowers the sum of the squares of the stores' rates, so the moves end.
+bool Balancer::move_busy_copy(const HostView& source, const StoreView& store) {
+  uint64_t leaving_bytes = 0;
+  std::vector<Candidate> candidates = list_candidates(source, leaving_bytes);
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return candidate.store != &store || candidate.request_rate == 0;
+  });
+  uint64_t source_rate = 0;
+  for (const Candidate& candidate : candidates) source_rate += candidate.request_rate;
+  if (source_rate <= kHotRequestRate) return false;
+  std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
+    return std::pair(candidate.request_rate, candidate.volume);
+  });
+  return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+    return !candidate.is_local &&
+           start_move(candidate, is_cluster_overcommitted_, [&](const HostView& host) {
+             const uint64_t rate = get_target_request_rate(host, candidate.copy_bytes);
+             return (rate + candidate.request_rate) * 100 <= source_rate * kMaxTargetRatePercent;
+           });
+  });
 }
 
 // Moves the far copy with the fewest written bytes.
@@ -311,7 +350,11 @@ void Balancer::move_copy_from(const HostView& source) {
     if (candidate.is_local || usage <= threshold || !keeps_source_in_band) continue;
     const auto improves_balance = [&](const HostView& host) {
       const double host_usage = get_usage(&host);
-      return (usage > max_usage_ || host_usage < min_usage_) &&
+      const bool becomes_hot =
+          candidate.request_rate != 0 &&
+          get_target_request_rate(host, candidate.copy_bytes) + candidate.request_rate >
+              kHotRequestRate;
+      return !becomes_hot && (usage > max_usage_ || host_usage < min_usage_) &&
              host_usage + get_share(host, candidate.copy_bytes) <= max_usage_;
     };
     if (start_move(candidate, is_cluster_overcommitted_, improves_balance)) return;
@@ -344,7 +387,8 @@ Balancer::Candidate Balancer::make_candidate(const VolumeLayout& layout,
           layout.get_copy_bytes(),
           member.host->find_store(*member.entry),
           member.is_local,
-          context_.catalog.list_sibling_hosts(record).contains(member.host->name)};
+          context_.catalog.list_sibling_hosts(record).contains(member.host->name),
+          member.host->get_request_rate(VolumeId(record.id()))};
 }
 
 bool Balancer::start_move(const Candidate& candidate, bool may_overcommit,

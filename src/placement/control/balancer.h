@@ -21,6 +21,9 @@ namespace remora::placement {
 // A store is overcommitted if it could not hold its copies fully written. Unless the whole cluster
 // is, far copies leave such a store, and no move for the band overcommits its target.
 //
+// A far copy leaves a store that stays hot, if its target then has clearly fewer requests than the
+// source had. No move for the band makes a store hot, so none undoes that.
+//
 // If no store admits a repair's or a drain's copy, smaller copies leave one store until it does.
 class Balancer {
  public:
@@ -37,7 +40,8 @@ class Balancer {
     uint64_t copy_bytes;  // On a target.
     const StoreView* store;
     bool is_local;
-    bool has_sibling;  // The source holds a copy of another volume of the same VM.
+    bool has_sibling;       // The source holds a copy of another volume of the same VM.
+    uint64_t request_rate;  // On the source.
   };
 
   // A search that found no move. It is repeated after a delay, or once the store has grown.
@@ -54,6 +58,8 @@ class Balancer {
   bool will_be_overfull(const HostView& host, const StoreView& store, uint64_t added_bytes = 0,
                         uint64_t leaving_bytes = 0) const;
   bool evict_copy(const HostView& source, const StoreView& store);
+  bool stays_hot(const StoreView& store) const;
+  bool move_busy_copy(const HostView& source, const StoreView& store);
   void serve_space_requests();
   void start_evictions(VolumeId volume);
   void balance_hosts();

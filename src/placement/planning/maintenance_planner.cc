@@ -31,6 +31,8 @@ MaintenancePlanner::MaintenancePlanner(const std::vector<const HostView*>& hosts
   const std::set<std::string> selected(request.hosts().begin(), request.hosts().end());
   for (const HostView* host : hosts) {
     const uint64_t max_bytes = host->get_capacity_bytes() / 100 * kAdmissionPercent;
+    uint64_t request_rate = 0;
+    for (const StoreView& store : host->stores) request_rate += host->get_request_rate(store);
     hosts_.push_back({
         .name = host->name,
         .domain = host->domain,
@@ -43,6 +45,8 @@ MaintenancePlanner::MaintenancePlanner(const std::vector<const HostView*>& hosts
         .used_bytes = host->get_live_bytes(),
         .free_bytes = max_bytes - std::min(max_bytes, host->get_bytes_after_copies()),
         .peers = std::vector<bool>(hosts.size()),
+        .store_count = std::max<size_t>(host->stores.size(), 1),
+        .request_rate = request_rate,
     });
   }
   std::ranges::sort(hosts_, {}, [](const Host& host) { return std::tie(host.domain, host.name); });
@@ -59,7 +63,7 @@ std::optional<MaintenancePlanner::HostIndex> MaintenancePlanner::find_host(
 
 void MaintenancePlanner::add_volume(const VolumeLayout& layout) {
   const proto::VolumeRecord& record = layout.get_record();
-  Disk disk{record.name(), layout.get_copy_bytes(), {}};
+  Disk disk{record.name(), layout.get_copy_bytes(), {}, layout.get_request_rate()};
   std::vector<HostIndex> member_hosts;
   for (const MemberView& member : layout.get_members()) {
     const std::optional<HostIndex> host = find_host(member.host->name);
@@ -195,6 +199,8 @@ void MaintenancePlanner::move_guest(Guest guest, HostIndex source, HostIndex des
   hosts_[destination].free_bytes -= guest.count_missing_bytes(destination);
   hosts_[destination].incoming_bytes += guest.count_missing_bytes(destination);
   for (Disk& disk : guest.disks) {
+    // Also beside a copy, since the guest's reads and its owner's thread move there.
+    hosts_[destination].request_rate += disk.request_rate;
     if (disk.has_copy_on(destination)) continue;
     // The copy on a host in maintenance is the one that retires.
     std::erase(disk.copy_hosts, source);
@@ -229,6 +235,7 @@ std::optional<MaintenancePlanner::HostIndex> MaintenancePlanner::choose_destinat
   const auto get_rank = [&](HostIndex host) {
     const uint64_t missing_bytes = guest.count_missing_bytes(host);
     return std::tuple(hosts_[host].zone != zone, missing_bytes,
+                      guest.is_busy() ? hosts_[host].request_rate / hosts_[host].store_count : 0,
                       missing_bytes != 0 ? hosts_[host].incoming_bytes : 0,
                       hosts_[host].count_volumes(), hosts_[host].is_pending);
   };

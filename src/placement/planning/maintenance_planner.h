@@ -31,7 +31,8 @@ class MaintenancePlanner {
   std::vector<Batch> form_batches() const;
   // Gives each guest of the batch's hosts the least busy host that holds a copy of all its volumes,
   // or else the one with space that lacks the fewest bytes. A host of its zone outranks all others.
-  // A guest returns if its source keeps its copies.
+  // A guest returns if its source keeps its copies. A busy guest prefers the host with the fewest
+  // requests per store.
   proto::MaintenancePlan::Batch plan_moves(const Batch& batch);
 
  private:
@@ -39,6 +40,7 @@ class MaintenancePlanner {
     std::string volume;
     uint64_t copy_bytes;
     std::vector<HostIndex> copy_hosts;
+    uint64_t request_rate;
 
     bool has_copy_on(HostIndex host) const { return std::ranges::count(copy_hosts, host) != 0; }
   };
@@ -50,6 +52,7 @@ class MaintenancePlanner {
 
     bool has_copies_on(HostIndex host) const;
     uint64_t count_missing_bytes(HostIndex host) const;
+    bool is_busy() const { return std::ranges::any_of(disks, &Disk::request_rate); }
   };
 
   struct Host {
@@ -64,6 +67,8 @@ class MaintenancePlanner {
     uint64_t free_bytes;
     std::vector<bool> peers;  // By host: whether the two have members of the same volume.
     std::vector<Guest> guests;
+    size_t store_count;
+    uint64_t request_rate;  // Of all its stores, with the guests that the plan has moved to it.
     bool has_copy = false;
     size_t volume_count = 0;      // Of `guests`.
     size_t visitor_count = 0;     // Volumes that return to their source after the current batch.

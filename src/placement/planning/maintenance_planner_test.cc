@@ -114,6 +114,28 @@ TEST_F(MaintenancePlannerTest, KeepsGuestsInTheirZoneAlthoughTheirCopiesAreElsew
   EXPECT_EQ(zone_change_count, 0);
 }
 
+TEST_F(MaintenancePlannerTest, SendsBusyGuestsToDifferentHosts) {
+  add_fleet(4, 4, 0);
+  for (int index = 0; index < 9; ++index) add_volume(views[index < 2 ? 0 : 1]);
+  for (auto& [name, record] : records) {
+    record.set_id(std::stoi(name) + 1);
+    if (record.attachment().host() != "host0") continue;
+    for (proto::Member& member : *record.mutable_members())
+      member.set_role(member.host() == "host3" ? proto::ROLE_SPARE : proto::ROLE_FULL);
+    hosts.update_host("host0", [id = VolumeId(record.id())](HostView& host) {
+      host.busy_replicas[id] = {StoreId(1), 20'000};
+    });
+  }
+  proto::PlanMaintenanceRequest request;
+  request.add_hosts("host0");
+  request.set_max_volumes_per_host(20);
+  MaintenancePlanner planner(views, request);
+  for (const auto& [name, record] : records) planner.add_volume({record, hosts, nullptr});
+  const proto::MaintenancePlan::Batch plan = planner.plan_moves(planner.form_batches().at(0));
+  ASSERT_EQ(plan.moves_size(), 2);
+  EXPECT_NE(plan.moves(0).destination(), plan.moves(1).destination());
+}
+
 TEST_F(MaintenancePlannerTest, SpreadsTheCopiesOfABatchAndReturnsNoGuestAfterDrains) {
   add_fleet(60, 15, 48);
   proto::PlanMaintenanceRequest request;

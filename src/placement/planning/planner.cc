@@ -205,11 +205,12 @@ class Planner {
       plan_.space_request = make_space_request();
       return set_wait_reason(describe_missing_target(plan_.space_request->excluded_domains));
     }
-    plan_.copy = Copy{purpose,
-                      layout_.list_copy_sources(),
-                      is_repair_ ? nullptr : guest_host,
-                      {.total_bytes = layout_.get_copy_bytes()},
-                      max_percent_};
+    plan_.copy =
+        Copy{purpose,
+             layout_.list_copy_sources(),
+             is_repair_ ? nullptr : guest_host,
+             {.total_bytes = layout_.get_copy_bytes(), .request_rate = layout_.get_request_rate()},
+             max_percent_};
     if (!admission_.admits_copy(*plan_.copy)) return set_wait_reason(kAdmissionWaitReason);
     const auto is_admitted = [&](const HostView& host) {
       return admission_.admits_target(purpose, host);
@@ -294,10 +295,11 @@ class Planner {
         plan_.needs_domain = plan_.needs_space = true;
         continue;
       }
-      plan_.copy = Copy{proto::COPY_PURPOSE_ZONE,
-                        layout_.list_copy_sources(),
-                        nullptr,
-                        {.total_bytes = layout_.get_copy_bytes()}};
+      plan_.copy = Copy{
+          proto::COPY_PURPOSE_ZONE,
+          layout_.list_copy_sources(),
+          nullptr,
+          {.total_bytes = layout_.get_copy_bytes(), .request_rate = layout_.get_request_rate()}};
       const auto is_admitted = [this](const HostView& host) {
         return admission_.admits_target(proto::COPY_PURPOSE_ZONE, host);
       };
@@ -497,10 +499,11 @@ class Planner {
   }
 
   void plan_move(const BalanceMove& move) {
-    Copy copy{proto::COPY_PURPOSE_BALANCE,
-              layout_.list_copy_sources(),
-              move.target,
-              {.total_bytes = layout_.get_copy_bytes()}};
+    Copy copy{
+        proto::COPY_PURPOSE_BALANCE,
+        layout_.list_copy_sources(),
+        move.target,
+        {.total_bytes = layout_.get_copy_bytes(), .request_rate = layout_.get_request_rate()}};
     if (!can_move_copy(layout_, move) || !admission_.admits_copy(copy)) return;
     plan_.copy = std::move(copy);
     start_copy(*move.target, move.replica);

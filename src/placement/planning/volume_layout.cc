@@ -244,6 +244,13 @@ uint64_t VolumeLayout::get_copy_bytes() const {
   return bytes;
 }
 
+uint64_t VolumeLayout::get_request_rate() const {
+  uint64_t rate = 0;
+  for (const MemberView& member : members_)
+    rate = std::max(rate, member.host->get_request_rate(VolumeId(record_.id())));
+  return rate;
+}
+
 // The owner spreads a fill over the far copies, and uses its own only if there is no other. A
 // draining host is a source of all its volumes at once, so the other sources send most of each.
 std::vector<const HostView*> VolumeLayout::list_copy_sources() const {
@@ -286,10 +293,11 @@ std::vector<Copy> VolumeLayout::list_copies() const {
     const bool is_progressing =
         hosts_.get_host(metadata::get_owner(record_).host()).is_up && member.is_reachable &&
         (member.is_writable || find_member_state(report_, *member.entry) == nullptr);
-    copies.push_back({get_copy_purpose(member),
-                      is_progressing ? list_copy_sources() : std::vector<const HostView*>(),
-                      member.host,
-                      {StoreId(member.entry->store_id()), member.id, get_copy_bytes()}});
+    copies.push_back(
+        {get_copy_purpose(member),
+         is_progressing ? list_copy_sources() : std::vector<const HostView*>(),
+         member.host,
+         {StoreId(member.entry->store_id()), member.id, get_copy_bytes(), get_request_rate()}});
   }
   return copies;
 }

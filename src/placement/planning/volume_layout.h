@@ -150,6 +150,8 @@ class VolumeLayout {
   bool is_needed_for_maintenance(const MemberView& member) const;
   // The size of a new copy: that of the largest replica.
   uint64_t get_copy_bytes() const;
+  // Per second, of the busiest replica.
+  uint64_t get_request_rate() const;
   // Returns the hosts from which a new copy would be filled.
   std::vector<const HostView*> list_copy_sources() const;
   // Returns the purpose of a copy that replaces a dead member.

@@ -13,12 +13,15 @@ constexpr uint64_t kProvisionedBytesDivisor = 2;
 constexpr uint64_t kCopyMarginDivisor = 32;
 // Spreads spares and small volumes.
 constexpr uint64_t kMemberWeightBytes = 256 * kMiB;
+// This rate weighs as much as a store's capacity, so a database weighs a tenth.
+constexpr uint64_t kFullLoadRequestRate = 200'000;
 
 uint64_t get_weighted_bytes(const HostView& host, const StoreView& store) {
   const StoreAllocation allocation = host.get_allocation(store.id);
   return host.get_bytes_after_copies(store) +
          allocation.provisioned_bytes / kProvisionedBytesDivisor +
-         allocation.member_count * kMemberWeightBytes;
+         allocation.member_count * kMemberWeightBytes +
+         store.capacity_bytes / kFullLoadRequestRate * host.get_request_rate(store);
 }
 
 double divide_by_capacity(uint64_t weighted_bytes, uint64_t capacity_bytes) {
@@ -121,6 +124,11 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
   } else {
     update_replicas(replicas, reported_replicas, report.removed_replica_ids());
   }
+  busy_replicas.clear();
+  for (const proto::BusyReplica& busy : report.busy_replicas()) {
+    busy_replicas[VolumeId(busy.volume_id())] = {StoreId(busy.store_id()),
+                                                 busy.requests_per_second()};
+  }
   reusable_replicas.clear();
   for (const proto::RetainedReplica& retained : report.retained_replicas()) {
     if (!retained.is_reusable()) continue;
@@ -138,6 +146,9 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
                               : std::nullopt;
     store.is_absent =
         store.missing_since && is_overdue(*store.missing_since, time, replacement_delay);
+    store.hot_since = get_request_rate(store) > kHotRequestRate
+                          ? std::optional(store.hot_since.value_or(time))
+                          : std::nullopt;
     store.is_copy_blocked = reported.is_copy_blocked();
     store.is_file_system_full = reported.is_file_system_full();
     store.is_nearly_full = is_store_nearly_full(reported);
@@ -205,6 +216,22 @@ ReplicaView HostView::get_replica(ReplicaId replica) const {
 StoreAllocation HostView::get_allocation(StoreId store) const {
   const auto found = allocations.find(store);
   return found == allocations.end() ? StoreAllocation() : found->second;
+}
+
+uint64_t HostView::get_request_rate(VolumeId volume) const {
+  const auto found = busy_replicas.find(volume);
+  return found == busy_replicas.end() ? 0 : found->second.request_rate;
+}
+
+uint64_t HostView::get_request_rate(const StoreView& store) const {
+  uint64_t rate = 0;
+  for (const auto& [volume, replica] : busy_replicas) {
+    if (replica.store == store.id && !reservations.contains(volume)) rate += replica.request_rate;
+  }
+  for (const auto& [volume, reservation] : reservations) {
+    if (reservation.store == store.id) rate += reservation.request_rate;
+  }
+  return rate;
 }
 
 uint64_t HostView::get_unfilled_bytes(const Reservation& reservation) const {

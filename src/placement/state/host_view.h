@@ -20,6 +20,10 @@ inline constexpr uint64_t kRepairAdmissionPercent = 90;
 
 inline constexpr uint64_t kNearlyFullPercent = 5;
 
+// Request rates are per second. A store above this one is hot: one database is below it, and two
+// are above.
+inline constexpr uint64_t kHotRequestRate = 36'000;
+
 // True if less than kNearlyFullPercent of the capacity can be written before writes are refused.
 inline bool is_store_nearly_full(const proto::StoreReport& store) {
   return store.available_bytes() * 100 < store.capacity_bytes() * kNearlyFullPercent;
@@ -38,6 +42,7 @@ struct StoreView {
   bool is_nearly_full = false;       // See is_store_nearly_full().
   bool is_file_system_full = false;  // An owner learns that only once it writes to the store.
   bool is_unresponsive = false;      // Also counts as missing, because it may return intact.
+  std::optional<Instant> hot_since;  // See kHotRequestRate.
 
   bool is_in_service() const { return !is_failed && !missing_since; }
   // True if it is above kAdmissionPercent even without `leaving_bytes`.
@@ -59,6 +64,11 @@ struct ReusableReplica {
   uint64_t live_bytes = 0;
 };
 
+struct BusyReplica {
+  StoreId store;
+  uint64_t request_rate = 0;
+};
+
 // What the volume records place on one store.
 struct StoreAllocation {
   uint64_t provisioned_bytes = 0;  // Sum of the volume sizes of its full and incoming members.
@@ -71,6 +81,7 @@ struct Reservation {
   StoreId store;
   ReplicaId replica;  // Zero until the volume record lists the member.
   uint64_t total_bytes = 0;
+  uint64_t request_rate = 0;
 };
 
 // The group of each domain that has one. Both names are in their normal form.
@@ -102,6 +113,7 @@ struct HostView {
   std::vector<StoreView> stores;
   std::vector<ReplicaView> replicas;  // By ascending id.
   std::map<VolumeId, ReusableReplica> reusable_replicas;
+  std::map<VolumeId, BusyReplica> busy_replicas;
   std::map<StoreId, StoreAllocation> allocations;
   int spare_count = 0;
   std::map<VolumeId, Reservation> reservations;
@@ -150,6 +162,11 @@ struct HostView {
   ReplicaView get_replica(ReplicaId replica) const;
   uint64_t get_replica_bytes(ReplicaId replica) const { return get_replica(replica).live_bytes; }
   StoreAllocation get_allocation(StoreId store) const;
+
+  // Zero unless the volume has a busy replica on this host.
+  uint64_t get_request_rate(VolumeId volume) const;
+  // Of its busy replicas, and of the copies in flight to it.
+  uint64_t get_request_rate(const StoreView& store) const;
 
   uint64_t get_unfilled_bytes(const Reservation& reservation) const;
   // Returns the live bytes of `store` once its copies have finished.

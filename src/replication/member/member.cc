@@ -86,6 +86,7 @@ void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
   note_commit_epoch(header.sender_epoch);
   replica_.commit(header.sender_epoch, header.commit_point);
   const auto slot = pending_appends_.insert(std::move(responder));
+  const Instant start_time = context_.host.loop.get_time();
   if (!payload.data_buffers.empty()) payload.data = {};
   for (bool is_last = false; !is_last;) {
     // An owner in this process passes one buffer for each record with data.
@@ -101,17 +102,17 @@ void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
       return pending_appends_.remove(slot).fail(absl::InvalidArgumentError(fmt::format(
           "record epoch={} is above sender_epoch={}", record->header.epoch, header.sender_epoch)));
     }
+    request_rate_.record_request(record->header.get_data_block_count(), start_time);
     is_last = payload.body.empty();
     // A replica's appends become durable in order.
     Replica::Completion done = [](IoError) {};
     if (is_last) {
-      done =
-          lifetime_.guard([this, slot, start_time = context_.host.loop.get_time()](IoError error) {
-            context_.copy_rate.record_guest_append(start_time);
-            const Instant now = context_.host.loop.get_time();
-            context_.write_latency.record_request(start_time, now);
-            finish_append(slot, error, now);
-          });
+      done = lifetime_.guard([this, slot, start_time](IoError error) {
+        context_.copy_rate.record_guest_append(start_time);
+        const Instant now = context_.host.loop.get_time();
+        context_.write_latency.record_request(start_time, now);
+        finish_append(slot, error, now);
+      });
     }
     const IoError error = replica_.append(
         record->make_view(data.first(data.size() - payload.data.size())), std::move(done));
@@ -166,6 +167,7 @@ void Member::read_data(const ReadQuery& query, Sequence commit_point, rpc::Respo
   const Sequence min_version = replica_.get_coverage().find_last_gap(chunk, commit_point);
   if (min_version != Sequence()) fill_target_.prioritize_chunk(chunk);
   const Instant start_time = context_.host.loop.get_time();
+  request_rate_.record_request(query.block_count, start_time);
   // A block index has 32 bits, which keeps the captures within the size that needs no allocation.
   replica_.read_blocks(
       blocks, min_version, ReadPriority::kGuest,

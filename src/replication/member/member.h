@@ -3,6 +3,7 @@
 #include "base/slot_pool.h"
 #include "replication/member/fill_source.h"
 #include "replication/member/fill_target.h"
+#include "replication/member/request_rate_meter.h"
 #include "replication/member/sharing_detector.h"
 #include "replication/member/snapshot_source.h"
 #include "replication/member/space_allowance.h"
@@ -43,6 +44,9 @@ class Member {
   const ReplicaInfo& get_info() const { return replica_.get_info(); }
   uint64_t estimate_live_bytes() const { return replica_.estimate_live_bytes(); }
   uint64_t get_filled_bytes() const { return fill_target_.get_totals().byte_count; }
+  uint64_t get_requests_per_second() const {
+    return request_rate_.get_requests_per_second(context_.host.loop.get_time());
+  }
   const proto::Successor& get_direct_successor() const { return direct_successor_; }
   // True while the replica is unconfirmed or damaged, which only an owner can resolve.
   bool needs_owner() const { return is_unconfirmed_ || !replica_.get_damaged_blocks().empty(); }
@@ -97,6 +101,7 @@ class Member {
   Sequence trimmed_through_;
   int outdated_heartbeat_count_ = 0;  // Consecutive ones.
   SlotPool<rpc::Responder> pending_appends_;
+  RequestRateMeter request_rate_;
   FillSource fill_source_;
   FillTarget fill_target_;
   Lifetime lifetime_;

@@ -13,6 +13,8 @@
 namespace remora {
 namespace {
 
+constexpr uint64_t kMinBusyRequestRate = 500;  // Per second.
+
 std::optional<DeletedReplica> find_marker(const Store& store, ReplicaId id) {
   const std::vector<DeletedReplica> markers = store.get_deleted_replicas();
   const auto marker = std::ranges::find(markers, id, &DeletedReplica::id);
@@ -364,6 +366,12 @@ void MemberService::fill_report(proto::HostReport& report) const {
     report.add_replica_volume_ids(member->get_info().volume_id.value());
     report.add_replica_bytes(member->estimate_live_bytes());
     report.add_replica_filled_bytes(member->get_filled_bytes());
+    if (const uint64_t rate = member->get_requests_per_second(); rate >= kMinBusyRequestRate) {
+      proto::BusyReplica& busy = *report.add_busy_replicas();
+      busy.set_volume_id(member->get_info().volume_id.value());
+      busy.set_store_id(context_.store.get_watermark().store_id.value());
+      busy.set_requests_per_second(rate);
+    }
     if (member->needs_owner()) report.add_suspect_volume_ids(member->get_info().volume_id.value());
     if (const proto::Successor& successor = member->get_direct_successor();
         successor.has_attachment()) {
