@@ -38,19 +38,24 @@ VolumeCondition get_condition(Context context, const Reconciler& reconciler,
   return condition != nullptr ? *condition : assess_volume(context, context.make_layout(record));
 }
 
-bool matches_filters(const proto::VolumeRecord& record, const VolumeCondition& condition,
-                     const proto::ListVolumesRequest& request) {
+bool matches_condition_filters(const VolumeCondition& condition,
+                               const proto::ListVolumesRequest& request) {
+  return (!request.is_degraded() || condition.online_copy_count < kCopyCount) &&
+         (!request.is_at_risk() || condition.is_at_risk());
+}
+
+bool matches_record_filters(const proto::VolumeRecord& record,
+                            const proto::ListVolumesRequest& request) {
   return (request.owner().empty() ||
           (has_guest(record) && record.attachment().host() == request.owner())) &&
          (request.member_host().empty() ||
           std::ranges::count(record.members(), request.member_host(), &proto::Member::host) > 0) &&
          (request.state() == proto::VOLUME_STATE_UNSPECIFIED ||
           request.state() == get_state(record)) &&
-         (!request.is_degraded() || condition.online_copy_count < kCopyCount) &&
-         (!request.is_at_risk() || condition.is_at_risk()) &&
          metadata::matches_selectors(record.labels(), request.label_selectors()) &&
-         absl::StrContains(absl::AsciiStrToLower(record.name()),
-                           absl::AsciiStrToLower(request.name_substring()));
+         (request.name_substring().empty() ||
+          absl::StrContains(absl::AsciiStrToLower(record.name()),
+                            absl::AsciiStrToLower(request.name_substring())));
 }
 
 // Puts the length before each number, so that "vm-2" precedes "vm-100".
@@ -126,9 +131,12 @@ std::string scan_page(Context context, const Reconciler& reconciler,
   for (int count = 1; entry != names.end() && entry->first.starts_with(request.name_prefix());
        ++entry, ++count) {
     const proto::VolumeRecord& record = context.catalog.find_volume(entry->second)->record;
-    const VolumeCondition condition = get_condition(context, reconciler, record);
-    const bool is_full = matches_filters(record, condition, request) && !visit(record, condition);
-    if (is_full || count == kMaxExaminedVolumeCount) return entry->first;
+    if (matches_record_filters(record, request)) {
+      const VolumeCondition condition = get_condition(context, reconciler, record);
+      if (matches_condition_filters(condition, request) && !visit(record, condition))
+        return entry->first;
+    }
+    if (count == kMaxExaminedVolumeCount) return entry->first;
   }
   return "";
 }
