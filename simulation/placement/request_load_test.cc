@@ -85,5 +85,24 @@ TEST_F(RequestLoadTest, NothingMovesIfNoStoreWouldBeLessBusy) {
   expect_no_change();
 }
 
+TEST_F(RequestLoadTest, SpareInABusyStoreIsNotPromotedAlthoughItsHostHasAnIdleStore) {
+  add_reporting_hosts(3);
+  for (const char* host : {"host0", "host1"}) add_database(host);
+  // The second store is nearly full, so both spares go to the first.
+  add_host("host3", "3", /*store_count=*/2, 100 * kGiB);
+  bool is_first_store_busy = false;
+  fleet.set_report_filter("host3", [&](proto::HostReport& report) {
+    if (!is_first_store_busy) return report.mutable_stores(1)->set_live_bytes(70 * kGiB);
+    proto::BusyReplica& busy = *report.add_busy_replicas();
+    busy.set_store_id(report.stores(0).id());
+    busy.set_requests_per_second(kDatabaseRate);
+  });
+  scheduler.run_for(5s);
+  is_first_store_busy = true;
+  scheduler.run_for(300s);
+  for (const std::string& name : database_names)
+    EXPECT_THAT(list_hosts(name, proto::ROLE_SPARE), testing::ElementsAre("host3"));
+}
+
 }  // namespace
 }  // namespace remora::placement

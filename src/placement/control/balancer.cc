@@ -33,9 +33,9 @@ double get_usage(const HostView* host) { return get_share(*host, host->get_bytes
 
 bool is_any_host(const HostView& /*host*/) { return true; }
 
-// Returns the request rate that the store for a new copy of `copy_bytes` on `host` has now.
-uint64_t get_target_request_rate(const HostView& host, uint64_t copy_bytes) {
-  const StoreView* store = host.choose_store(copy_bytes);
+// Returns the current request rate of the store that would receive the volume's copy on `host`.
+uint64_t get_target_request_rate(const VolumeLayout& layout, const HostView& host) {
+  const StoreView* store = choose_copy_store(layout, host, kAdmissionPercent);
   return store != nullptr ? host.get_request_rate(*store) : 0;
 }
 
@@ -179,11 +179,12 @@ bool Balancer::move_busy_copy(const HostView& source, const StoreView& store) {
     return std::pair(candidate.request_rate, candidate.volume);
   });
   return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
-    return !candidate.is_local &&
-           start_move(candidate, is_cluster_overcommitted_, [&](const HostView& host) {
-             const uint64_t rate = get_target_request_rate(host, candidate.copy_bytes);
-             return (rate + candidate.request_rate) * 100 <= source_rate * kMaxTargetRatePercent;
-           });
+    if (candidate.is_local) return false;
+    const VolumeLayout layout = context_.make_layout(*candidate.record);
+    return start_move(candidate, is_cluster_overcommitted_, [&](const HostView& host) {
+      const uint64_t rate = get_target_request_rate(layout, host) + candidate.request_rate;
+      return rate * 100 <= source_rate * kMaxTargetRatePercent;
+    });
   });
 }
 
@@ -348,12 +349,13 @@ void Balancer::move_copy_from(const HostView& source) {
   for (const Candidate& candidate : candidates) {
     const bool keeps_source_in_band = usage - get_share(source, candidate.bytes) >= min_usage_;
     if (candidate.is_local || usage <= threshold || !keeps_source_in_band) continue;
+    std::optional<VolumeLayout> busy_layout;
+    if (candidate.request_rate != 0) busy_layout.emplace(context_.make_layout(*candidate.record));
     const auto improves_balance = [&](const HostView& host) {
       const double host_usage = get_usage(&host);
       const bool becomes_hot =
-          candidate.request_rate != 0 &&
-          get_target_request_rate(host, candidate.copy_bytes) + candidate.request_rate >
-              kHotRequestRate;
+          busy_layout &&
+          get_target_request_rate(*busy_layout, host) + candidate.request_rate > kHotRequestRate;
       return !becomes_hot && (usage > max_usage_ || host_usage < min_usage_) &&
              host_usage + get_share(host, candidate.copy_bytes) <= max_usage_;
     };
