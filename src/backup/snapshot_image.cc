@@ -163,6 +163,15 @@ absl::Status SnapshotImage::add_data_chunks(ChunkBitmap& chunks) const {
   });
 }
 
+absl::StatusOr<uint64_t> SnapshotImage::count_data_blocks(Sequence since) const {
+  uint64_t block_count = 0;
+  REMORA_RETURN_IF_ERROR(list_transfers(get_all_blocks(), since, [&](const BlockRun& run) {
+    if (!run.is_zero) block_count += run.block_count;
+    return absl::OkStatus();
+  }));
+  return block_count;
+}
+
 absl::Status SnapshotImage::read_blocks(const BlockSet& blocks, BlockVisitor visit) const {
   NonzeroBlockVisitor visitor(visit);
   return copy_blocks(blocks, Sequence(), visitor);

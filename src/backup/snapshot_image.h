@@ -34,6 +34,8 @@ class SnapshotImage final : public ImageReader {
   absl::Status copy_blocks(BlockSet blocks, Sequence since, ImageWriter& image) const;
   absl::Status read_blocks(const BlockSet& blocks, BlockVisitor visit) const override;
   absl::Status add_data_chunks(ChunkBitmap& chunks) const;
+  // Counts the blocks that were written after `since`, without reading them.
+  absl::StatusOr<uint64_t> count_data_blocks(Sequence since) const;
 
  private:
   struct Request {

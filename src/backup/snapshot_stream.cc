@@ -52,7 +52,8 @@ absl::Status StreamWriter::write_header(const StreamHeader& header) {
   append_bytes(
       view_struct(HeaderPayload{header.size_bytes, header.content_id, header.base_content_id}),
       payload);
-  return write_frame(kHeaderFrame, {}, 0, view_text(payload + header.snapshot_name));
+  return write_frame(kHeaderFrame, {}, header.data_block_count,
+                     view_text(payload + header.snapshot_name));
 }
 
 absl::Status StreamWriter::write_blocks(BlockIndex first_block, Bytes data) {
@@ -119,10 +120,14 @@ absl::StatusOr<StreamHeader> StreamReader::read_header() {
   if (frame.kind != kHeaderFrame || !fields || fields->content_id == 0)
     return make_corruption_error("its first frame is not a valid header");
   StreamHeader header{payload_.substr(sizeof(HeaderPayload)), fields->size_bytes,
-                      fields->content_id, fields->base_content_id};
+                      fields->content_id, fields->base_content_id, frame.block_count};
   REMORA_RETURN_IF_ERROR(metadata::validate_volume_size(header.size_bytes));
   REMORA_RETURN_IF_ERROR(metadata::validate_snapshot_name(header.snapshot_name));
   volume_block_count_ = divide_rounding_up(header.size_bytes, kBlockBytes);
+  if (header.data_block_count > volume_block_count_) {
+    return make_corruption_error(fmt::format("data_block_count={} exceeds the volume's {} blocks",
+                                             header.data_block_count, volume_block_count_));
+  }
   return header;
 }
 

@@ -14,7 +14,8 @@ struct StreamHeader {
   std::string snapshot_name;
   uint64_t size_bytes = 0;
   uint64_t content_id = 0;
-  uint64_t base_content_id = 0;  // Zero in a full stream.
+  uint64_t base_content_id = 0;   // Zero in a full stream.
+  uint64_t data_block_count = 0;  // Of all data frames. Zero also if unknown.
 
   bool operator==(const StreamHeader&) const = default;
 };

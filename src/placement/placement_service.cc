@@ -62,8 +62,9 @@ std::string get_command_name(const rpc::Method<Request, Response>& method, const
 template <class Request>
 auto list_event_arguments(const Request& request) {
   if constexpr (std::is_same_v<Request, proto::CreateSnapshotsRequest>) {
+    const bool is_dry_run = request.request_id() == 0;
     std::vector<proto::SnapshotRequest> parts(
-        std::min(request.snapshots_size(), metadata::kMaxSnapshotGroupSize));
+        is_dry_run ? 0 : std::min(request.snapshots_size(), metadata::kMaxSnapshotGroupSize));
     for (int index = 0; index < std::ssize(parts); ++index) {
       parts[index].set_name(request.snapshots(index).volume());
       parts[index].set_snapshot(request.snapshots(index).name());

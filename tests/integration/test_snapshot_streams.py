@@ -80,7 +80,7 @@ def test_incremental_has_the_documented_format_and_only_the_changes(cluster):
     expected_block = bytes(guest.expected[5 * BLOCK_BYTES:6 * BLOCK_BYTES])
     guest.fill()
     header, *frames = decode_frames(send_snapshot(cluster, "db@s1 --since s0"))
-    assert header[:3] == (1, 0, 0) and header[3][24:] == b"s1"
+    assert header[:3] == (1, 0, 1) and header[3][24:] == b"s1"
     assert struct.unpack_from("<Q", header[3]) == (8 * MIB,)
     assert frames == [(2, 5, 1, expected_block), (3, 256, 512, b""), (4, 0, 0, b"")]
 
@@ -123,6 +123,65 @@ def test_damaged_stream_is_refused_and_the_command_can_be_repeated(cluster):
                 assert is_unchanged, message
         receive_snapshot(cluster, stream)
     check_snapshots(cluster, {"copy@s0": contents["db@s0"], "copy@s1": contents["db@s1"]})
+
+
+def assert_refused_after_header(cluster, stream, message, name="copy"):
+    """A receiver that reads the first data frame reports a truncated stream instead."""
+    with pytest.raises(CommandError, match=message):
+        receive_snapshot(cluster, stream[:BLOCK_BYTES], name)
+
+
+@pytest.mark.cluster(nodes=3, capacity="250MiB", max_overcommit=1)
+def test_receive_beyond_the_maximum_overcommit_is_refused_before_the_copy(cluster):
+    """The cluster holds 200 MiB, of which db and its snapshots reserve 25 MiB."""
+    guest = create_filled_guest(cluster, 8 * MIB)
+    contents, streams = {}, []
+    for name, options in (("s0", ""), ("s1", "--since s0")):
+        guest.write(0, MIB)
+        cluster.run(f"snapshot create db@{name}")
+        contents[f"copy@{name}"] = bytes(guest.expected)
+        streams.append(send_snapshot(cluster, f"db@{name} {options}"))
+    guest.write(0, MIB)
+    guest.volume.run("resize", "--size 9MiB")
+    cluster.run("snapshot create db@s2")
+    larger_stream = send_snapshot(cluster, "db@s2 --since s0")
+    cluster.run("snapshot delete db@s2")
+
+    cluster.run("volume create filler --size 163MiB")
+    assert_refused_after_header(cluster, streams[0], "max_overcommit=1")
+    assert len(cluster.run("volume list")["volumes"]) == 2
+    cluster.run("volume delete filler")
+    receive_snapshot(cluster, streams[0])
+    # The second size admits a snapshot of 8 MiB, but not one of the grown volume.
+    for filler_size, stream in (("155MiB", streams[1]), ("151MiB", larger_stream)):
+        cluster.run(f"volume create filler --size {filler_size}")
+        assert_refused_after_header(cluster, stream, "max_overcommit=1")
+        cluster.run("volume delete filler")
+        is_unchanged = read_volume(cluster, "copy")[:8 * MIB] == contents["copy@s0"]
+        assert is_unchanged
+    receive_snapshot(cluster, larger_stream)
+    check_snapshots(cluster, {"copy@s0": contents["copy@s0"]})
+
+
+def test_stream_that_cannot_fit_is_refused_before_the_copy(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run("snapshot create db@s0")
+    expected = bytes(guest.expected)
+    guest.volume.run("resize", "--size 128MiB")
+    guest.expected += bytes(127 * MIB)
+    guest.connect(guest.uri)
+    for offset in range(0, 128 * MIB, 8 * MIB):
+        guest.write(offset, 8 * MIB)
+    cluster.run("snapshot create db@s1")
+    with run_cluster("--nodes 3 --capacity 128MiB") as other:
+        receive_snapshot(other, send_snapshot(cluster, "db@s0"))
+        for name, arguments in (("new", "db@s1"), ("copy", "db@s1 --since s0")):
+            assert_refused_after_header(other, send_snapshot(cluster, arguments),
+                                        "128 MiB of allocated data", name)
+        assert [volume["name"] for volume in other.run("volume list")["volumes"]] == ["copy"]
+        check_snapshots(other, {"copy@s0": expected})
+        is_unchanged = read_volume(other, "copy") == expected
+        assert is_unchanged
 
 
 def test_killed_receive_is_undone_by_the_next(cluster):

@@ -48,8 +48,9 @@ class Receiver {
 
   absl::Status receive_stream() {
     const auto write_volume = std::bind_front(&Receiver::write_snapshot, this);
+    const uint64_t data_bytes = header_.data_block_count * kBlockBytes;
     if (header_.base_content_id == 0)
-      return import_content(client_, target_, header_.size_bytes, write_volume);
+      return import_content(client_, target_, header_.size_bytes, write_volume, data_bytes);
     REMORA_ASSIGN_OR_RETURN(const auto volume, get_volume_status(client_, target_.name));
     REMORA_RETURN_IF_ERROR(check_is_detached(volume));
     REMORA_ASSIGN_OR_RETURN(const auto record, read_record());
@@ -58,16 +59,17 @@ class Receiver {
     base_name.set_volume(target_.name);
     base_name.set_name(base.name());
     if (record.is_importing()) REMORA_RETURN_IF_ERROR(roll_back_import(client_, base_name));
-    const auto check_volume = [this]() -> absl::StatusOr<uint64_t> {
+    const auto check_volume = [&]() -> absl::StatusOr<uint64_t> {
       REMORA_ASSIGN_OR_RETURN(const auto attached_record, read_record());
       REMORA_ASSIGN_OR_RETURN(const auto current_base,
                               backup::find_stream_base(attached_record, header_));
       REMORA_RETURN_IF_ERROR(backup::check_is_unmodified(attached_record, current_base));
-      return 0;  // A stream does not state its size.
+      REMORA_RETURN_IF_ERROR(check_snapshot_fits(attached_record.attachment().transfer_id()));
+      return data_bytes;
     };
     absl::Status status =
         modify_content(client_, target_, volume, header_.size_bytes, check_volume, write_volume);
-    if (has_stream_failed_ && !is_interrupted() && roll_back_import(client_, base_name).ok()) {
+    if (needs_rollback_ && !is_interrupted() && roll_back_import(client_, base_name).ok()) {
       print_diagnostic(fmt::format("remora: volume {} has the content of snapshot {} again",
                                    target_.name, base.name()));
     }
@@ -91,21 +93,36 @@ class Receiver {
     return sources.record();
   }
 
-  absl::Status write_snapshot(const std::string& uri, uint64_t transfer_id) {
-    absl::StatusOr<NbdWriter> writer = NbdWriter::open_export(uri, target_.name);
-    if (!writer.ok()) return describe_connection_failure(writer.status(), target_.host);
-    VolumeImage image(*std::move(writer));
-    const absl::Status status = stream_.copy_blocks(image);
-    has_stream_failed_ = absl::IsDataLoss(status);
-    REMORA_RETURN_IF_ERROR(status);
-    REMORA_RETURN_IF_ERROR(image.finish_image({}));
+  proto::CreateSnapshotsRequest make_snapshot_request(uint64_t transfer_id) const {
     proto::CreateSnapshotsRequest request;
-    request.set_request_id(transfer_id);
     proto::SnapshotName& snapshot = *request.add_snapshots();
     snapshot.set_volume(target_.name);
     snapshot.set_name(header_.snapshot_name);
     snapshot.set_content_id(header_.content_id);
     snapshot.set_transfer_id(transfer_id);
+    return request;
+  }
+
+  // A request without a `request_id` is a dry run.
+  absl::Status check_snapshot_fits(uint64_t transfer_id) {
+    return client_.call_idempotent(rpc::kCreateSnapshots, make_snapshot_request(transfer_id))
+        .status();
+  }
+
+  absl::Status write_snapshot(const std::string& uri, uint64_t transfer_id) {
+    // Only now does the volume exist with the snapshot's size.
+    absl::Status status = check_snapshot_fits(transfer_id);
+    needs_rollback_ = absl::IsResourceExhausted(status);
+    REMORA_RETURN_IF_ERROR(status);
+    absl::StatusOr<NbdWriter> writer = NbdWriter::open_export(uri, target_.name);
+    if (!writer.ok()) return describe_connection_failure(writer.status(), target_.host);
+    VolumeImage image(*std::move(writer));
+    status = stream_.copy_blocks(image);
+    needs_rollback_ = absl::IsDataLoss(status);
+    REMORA_RETURN_IF_ERROR(status);
+    REMORA_RETURN_IF_ERROR(image.finish_image({}));
+    proto::CreateSnapshotsRequest request = make_snapshot_request(transfer_id);
+    request.set_request_id(transfer_id);
     return client_.call_without_late_resend(rpc::kCreateSnapshots, request).status();
   }
 
@@ -113,7 +130,7 @@ class Receiver {
   const ImageArguments target_;
   backup::StreamReader& stream_;
   const backup::StreamHeader header_;
-  bool has_stream_failed_ = false;
+  bool needs_rollback_ = false;
 };
 
 }  // namespace
@@ -124,12 +141,13 @@ CommandResult send_snapshot(PlacementClient& client, const SnapshotArguments& ar
   const std::string& name = arguments.snapshot.name();
   REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
   REMORA_ASSIGN_OR_RETURN(const auto sources, access->find_sources(arguments.snapshot.volume()));
-  REMORA_ASSIGN_OR_RETURN(const auto plan,
+  REMORA_ASSIGN_OR_RETURN(auto plan,
                           backup::plan_send(sources.record(), name, arguments.base_name));
   REMORA_ASSIGN_OR_RETURN(auto layers, metadata::list_layers(sources.record(), name));
   // Both snapshots inherit the same blocks.
   if (!arguments.base_name.empty()) layers.erase(layers.begin() + 1, layers.end());
   const backup::SnapshotImage image(*access, layers);
+  REMORA_ASSIGN_OR_RETURN(plan.header.data_block_count, image.count_data_blocks(plan.since));
   backup::StreamWriter stream(write_standard_output);
   REMORA_RETURN_IF_ERROR(stream.write_header(plan.header));
   REMORA_RETURN_IF_ERROR(image.copy_blocks(image.get_all_blocks(), plan.since, stream));

@@ -25,9 +25,10 @@ absl::Status validate_request(const proto::CreateSnapshotsRequest& request) {
                                                   metadata::kMaxSnapshotGroupSize,
                                                   request.snapshots_size()));
   }
-  if (request.request_id() == 0) return absl::InvalidArgumentError("request_id is zero");
   std::set<std::string> volumes;
   for (const proto::SnapshotName& name : request.snapshots()) {
+    if (request.request_id() == 0 && name.transfer_id() == 0)
+      return absl::InvalidArgumentError("request_id and transfer_id are zero");
     REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(name.volume()));
     REMORA_RETURN_IF_ERROR(metadata::validate_snapshot_name(name.name()));
     if (!volumes.insert(name.volume()).second)
@@ -133,8 +134,10 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
   }
 
   void prove_records() {
-    if (std::ranges::all_of(
-            parts_, [this](const Part& part) { return find_created_snapshot(part) != nullptr; })) {
+    const bool is_dry_run = request_id_ == 0;
+    if (!is_dry_run && std::ranges::all_of(parts_, [this](const Part& part) {
+          return find_created_snapshot(part) != nullptr;
+        })) {
       return confirm_snapshots();
     }
     for (Part& part : parts_) {
@@ -144,6 +147,7 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
       part.hold = context_.overcommit.reserve_growth(next);
       if (!part.hold.ok()) return done_(part.hold.status());
     }
+    if (is_dry_run) return done_(proto::SnapshotList());
     run_for_parts(
         [this](Part& part, StatusCallback done) {
           confirm_change(context_, lifetime_, part.volume, ChangeKind::kSnapshotsBase,

@@ -8,6 +8,8 @@ namespace remora::placement {
 
 // Cuts the volumes' streams at one instant, adds all snapshots in one transaction, and waits until
 // three hosts of each volume have stored them. `done` may run inside the call.
+// With a `request_id` of zero, which only a transfer may send, it is a dry run: it checks the
+// names, the space and the overcommit, and changes nothing.
 void create_snapshots(Context context, const Lifetime& lifetime,
                       const proto::CreateSnapshotsRequest& request, const CommandLimits& limits,
                       ResultCallback<proto::SnapshotList> done);
