@@ -1,5 +1,6 @@
 """Changes that a recovery of the metadata must learn from the hosts."""
 
+import json
 import shutil
 
 import pytest
@@ -120,10 +121,18 @@ def test_hosts_removed_since_the_backup_are_not_absent(cluster, tmp_path, restar
     assert (report["unsurveyed_hosts"], report["unproven_volumes"]) == ([lost_host], [])
 
 
+def read_revision(cluster, key):
+    result = run_dev_etcdctl(cluster, "administrator", f"get /remora/v1/{key} --write-out json")
+    return json.loads(result.stdout)["kvs"][0]["mod_revision"]
+
+
 @pytest.mark.cluster(nodes=4)
 def test_host_removed_after_a_recovery_is_not_required_by_the_next(cluster):
     cluster.run("metadata recover")
     cluster.wait_for_leader()
+    # A running host registers again in each generation, and a later registration ends its removal.
+    wait_until(lambda: read_revision(cluster, "hosts/host3") >
+               read_revision(cluster, "orders/.generation"), description="host3's registration")
     cluster.run("host remove host3")
     cluster.kill("host3")
     assert cluster.run("metadata recover")["unsurveyed_hosts"] == []

@@ -13,6 +13,7 @@ from tests.integration import test_stop_order
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES
 from tests.support.keeper import kill_daemon_and_keeper, list_keeper_ids, wait_for_single_keeper
+from tests.support.processes import pause_process
 from tests.support.vhost_user import COMMAND_WRITE, GET_FEATURES, VhostUserClient, VhostUserRing
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -44,7 +45,7 @@ def test_connection_outlasts_a_crash_directly_after_its_first_message(cluster):
     ring.connect()
     ring.send_message(GET_FEATURES)
     reply = ring.receive_reply()
-    os.kill(process_id, signal.SIGSTOP)
+    pause_process(process_id)
     cluster.kill("host0")
     ring.send_message(GET_FEATURES)
     assert ring.receive_reply() == reply

@@ -1,13 +1,11 @@
 """Corruption of a record that a member has stored before its commit."""
 
-import os
-import signal
-
 import pytest
 
 from tests.support.cluster import MIB
 from tests.support.disk_faults import corrupt_stored_data
 from tests.support.guest import BLOCK_BYTES, create_filled_guest, is_command_complete
+from tests.support.processes import pause_process
 from tests.support.waiting import wait_until
 
 
@@ -16,7 +14,7 @@ def test_member_rewrites_a_corrupt_record_before_it_acknowledges_the_repetition(
     guest = create_filled_guest(cluster, MIB)
     guest.volume.wait_until_converged()
     # The owner sequences no write once it has noticed the failure of host2.
-    os.kill(cluster.get_processes()["host2"]["pid"], signal.SIGSTOP)
+    pause_process(cluster.get_processes()["host2"]["pid"])
     cookie = guest.start_write(0, BLOCK_BYTES)
     block = bytes(guest.expected[:BLOCK_BYTES])
     log_path = cluster.get_data_directory("host1") / "log"

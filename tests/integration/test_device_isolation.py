@@ -6,7 +6,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -23,6 +23,7 @@ from tests.support.waiting import wait_until
 CAPACITY_BYTES = 128 * MIB
 VOLUME_BYTES = 32 * MIB
 SECTOR_BYTES = 512
+JOURNAL_WRITE_ATTEMPT_COUNT = 10
 
 
 class FaultyHost:
@@ -108,12 +109,20 @@ def freeze_file_system(mount_point):
 @contextmanager
 def hang_in_journal_write(disk, path):
     """The journal is writing the inode of `path`, so the next change of its times blocks."""
-    with disk.pause_requests():
-        # Before the pause, a sync of the store could commit the change, and leave nothing to write.
-        sync = subprocess.Popen(["sh", "-c", 'touch "$0" && sync "$0"', path])
-        wait_until(disk.count_pending_requests, description="the journal's write")
-        yield
-    assert sync.wait() == 0
+    # A pause during the flush of an earlier commit, which is not counted, prevents that write.
+    for _ in range(JOURNAL_WRITE_ATTEMPT_COUNT):
+        with disk.pause_requests():
+            # Before the pause, a sync of the store could commit the change.
+            sync = subprocess.Popen(["sh", "-c", 'touch "$0" && sync "$0"', path])
+            with suppress(TimeoutError):
+                wait_until(disk.count_pending_requests, timeout_s=10)
+            is_hung = disk.count_pending_requests() > 0
+            if is_hung:
+                yield
+        assert sync.wait() == 0
+        if is_hung:
+            return
+    pytest.fail(f"the journal did not write the inode of {path}")
 
 
 @pytest.mark.parametrize("interval_s", [0.05, 0.2])

@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
+from tests.support.processes import pause_process
 from tests.support.waiting import wait_until
 
 
@@ -79,7 +80,7 @@ def test_abort_undoes_a_release_that_a_disconnected_client_has_requested(cluster
     destination = connect_nbd(destination_uri)
     destination.pread(BLOCK_BYTES, 0)
     source_process_id = cluster.get_processes()["host0"]["pid"]
-    os.kill(source_process_id, signal.SIGSTOP)
+    pause_process(source_process_id)
     try:
         destination.aio_pwrite(bytes(BLOCK_BYTES), 0)
         destination.flush()

@@ -1,7 +1,5 @@
 """The fence of a migration's source ends its right to the volume, and spares the destination."""
 
-import os
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
@@ -12,6 +10,7 @@ import pytest
 from tests.integration.test_salvage import kill_hosts
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import create_filled_guest, is_command_complete
+from tests.support.processes import pause_process
 from tests.support.vhost_user import VhostUserClient
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -51,7 +50,7 @@ def test_fence_of_the_source_needs_no_destination_that_has_written(cluster, migr
 def test_fence_detaches_a_source_that_died_before_it_recorded_its_abort(cluster, migrated_guest):
     source_process_id = cluster.get_processes()["host0"]["pid"]
     migrated_guest.volume.run("abort-migration")
-    os.kill(source_process_id, signal.SIGSTOP)
+    pause_process(source_process_id)
     assert cluster.run("host fence host0 --force")["detached_volumes"] == ["db"]
 
 

@@ -28,7 +28,8 @@ def test_copy_that_lacks_acknowledged_writes_blocks_a_grant(cluster, firewall, f
         "host0", *guest.volume.get_hosts_without_copy()}
     with (firewall.separate_processes(["host0"], [silent_host]) if fault == "partition"
           else inject_disk_fault(cluster, silent_host, fault)):
-        time.sleep(0.05)  # The daemon polls its disk_fault_file every 10 ms.
+        if fault == "hung":
+            wait_for_disk_fault(cluster, silent_host)
         guest.write()
         assert not request_grant(cluster, rebooted_host)
     wait_until(lambda: request_grant(cluster, rebooted_host))

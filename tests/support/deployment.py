@@ -14,6 +14,7 @@ from pathlib import Path
 
 from tests.support.cluster import (BUILD_DIRECTORY, CRASH_PATTERN, READY_MESSAGE, Cluster,
                                    CommandError)
+from tests.support.processes import pause_process
 from tests.support.waiting import wait_until
 
 # etcd compares a peer's source address with its certificate, and on loopback that is always this.
@@ -141,7 +142,7 @@ class Deployment:
 
     def pause(self, name: str) -> None:
         """Returns once every thread has stopped."""
-        self._processes[name].send_signal(signal.SIGSTOP)
+        pause_process(self._processes[name].pid)
         os.waitid(os.P_PID, self._processes[name].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self, name: str) -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from tests.support.cluster import Cluster
 from tests.support.deployment import Deployment
+from tests.support.processes import pause_process
 from tests.support.waiting import wait_until
 
 
@@ -33,6 +34,6 @@ def kill_daemon_and_keeper(cluster: Cluster | Deployment, host: str) -> None:
     """Without a supervisor that has a descriptor store, this disconnects vhost-user guests."""
     keeper_id = wait_for_single_keeper(cluster, host)
     daemon_id = int(re.findall(r"starting remora \S+ with pid (\d+)", cluster.read_log(host))[-1])
-    os.kill(daemon_id, signal.SIGSTOP)  # It would start another keeper.
+    pause_process(daemon_id)  # It would start another keeper.
     os.kill(keeper_id, signal.SIGKILL)
     cluster.kill(host)

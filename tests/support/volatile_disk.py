@@ -8,6 +8,7 @@ from pathlib import Path
 
 from bench.commands import run_nbd_server
 from tests.support.guest import run_tool
+from tests.support.processes import pause_process
 
 
 class VolatileDisk:
@@ -44,7 +45,7 @@ class VolatileDisk:
     @contextmanager
     def pause_requests(self) -> Iterator[None]:
         """The device completes no request during the block."""
-        os.kill(self._cache_pid, signal.SIGSTOP)
+        pause_process(self._cache_pid)
         try:
             yield
         finally:
