@@ -83,8 +83,7 @@ def test_each_daemon_replaces_the_keeper_and_the_last_exits_with_its_connection(
             step("host0")
         keeper_id = wait_for_single_keeper(cluster, "host0", keeper_id)
         assert client.read(0, BLOCK_BYTES) == BLOCK
-    cluster.terminate("host0")
-    wait_until(lambda: cluster.get_processes()["host0"]["state"] == "stopped")
+    cluster.terminate_and_wait("host0")
     restart_ring(client)
     client.close()
     wait_until(lambda: not list_keeper_ids(cluster, "host0"), description="the keeper to exit")

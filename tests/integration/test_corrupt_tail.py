@@ -20,8 +20,8 @@ def test_member_rewrites_a_corrupt_record_before_it_acknowledges_the_repetition(
     log_path = cluster.get_data_directory("host1") / "log"
     wait_until(lambda: block in log_path.read_bytes(), description="the append on host1")
     cluster.kill("host2")
-    cluster.terminate("host1")  # After a crash, the store may take the corruption for a torn write.
-    wait_until(lambda: cluster.get_processes()["host1"]["state"] == "stopped")
+    # After a crash, the store may take the corruption for a torn write.
+    cluster.terminate_and_wait("host1")
     corrupt_stored_data(cluster, "host1", block)
     cluster.restart("host1", "host2")
     wait_until(lambda: is_command_complete(guest.handle, cookie))

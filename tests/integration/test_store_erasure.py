@@ -28,7 +28,7 @@ def test_drained_store_is_overwritten_and_removed(cluster, volume):
     for options in ("", "--force"):
         with pytest.raises(CommandError, match="locked by another process"):
             cluster.run(f"store erase {directory} {options}")
-    cluster.terminate("host0")
+    cluster.terminate_and_wait("host0")
     with open(directory / "log", "rb") as log:
         assert SECRET[:4096] in log.read()
         assert cluster.run(f"store erase {directory}")["zeroed_bytes"] == 128 * MIB
@@ -69,7 +69,7 @@ def test_whole_raw_device_is_overwritten(cluster, volume, tmp_path):
     directory = cluster.get_data_directory("host0")
     cluster.run("host drain host0 --wait")
     cluster.wait_until_empty("host0")
-    cluster.terminate("host0")
+    cluster.terminate_and_wait("host0")
     image = tmp_path / "device"
     image.write_bytes((directory / "log").read_bytes() + SECRET)
     device = subprocess.check_output(["losetup", "--find", "--show", image], text=True).strip()

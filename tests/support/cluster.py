@@ -99,6 +99,11 @@ class Cluster:
         self._stopped_names.add(name)
         os.kill(self.get_processes()[name]["pid"], signal.SIGTERM)
 
+    def terminate_and_wait(self, name: str) -> None:
+        self.terminate(name)
+        wait_until(lambda: bool(self.get_processes()[name]["state"] == "stopped"),
+                   description=f"{name} to stop")
+
     def restart(self, *names: str) -> None:
         for name in names:
             self._record_crashes([name])
