@@ -16,6 +16,8 @@ constexpr Duration kBackoffDuration = 1ms;
 constexpr LatencySignal::Tolerance kWriteTolerance{1.25, 300us};
 // A read of flash waits for the program of a page, whatever the rate of the writes.
 constexpr LatencySignal::Tolerance kReadTolerance{1.25, 600us};
+// A store's latency is about a quarter of its guests', so it may rise by more than the slowdown.
+constexpr Duration kToleratedStoreDelay = 200us;
 // For repairs, and for other copies up to the minimum rate.
 constexpr LatencySignal::Tolerance kUrgentTolerance{1.4, 1ms};
 // The guaranteed rate is the minimum rate divided by this.
@@ -100,7 +102,13 @@ LatencySignal::Tolerance CopyRateController::get_tolerance(const Signal& signal,
       now <= last_repair_time_ + kIdleDelay) {
     return kUrgentTolerance;
   }
-  return &signal == &signals_[kReads] ? kReadTolerance : kWriteTolerance;
+  LatencySignal::Tolerance tolerance =
+      &signal == &signals_[kReads] ? kReadTolerance : kWriteTolerance;
+  if (&signal != &signals_[kCommits]) {
+    tolerance.min_latency =
+        std::max(tolerance.min_latency, signal.latency.get_reference_p99() + kToleratedStoreDelay);
+  }
+  return tolerance;
 }
 
 void CopyRateController::advance_window(Instant now) {
