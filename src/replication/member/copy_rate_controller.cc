@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/tuning.h"
+
 namespace remora {
 namespace {
 
@@ -104,7 +106,7 @@ LatencySignal::Tolerance CopyRateController::get_tolerance(const Signal& signal,
   }
   LatencySignal::Tolerance tolerance =
       &signal == &signals_[kReads] ? kReadTolerance : kWriteTolerance;
-  if (&signal != &signals_[kCommits]) {
+  if (REMORA_TUNING(DELAY, 0) != 0 && &signal != &signals_[kCommits]) {
     tolerance.min_latency =
         std::max(tolerance.min_latency, signal.latency.get_reference_p99() + kToleratedStoreDelay);
   }
