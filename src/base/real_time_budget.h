@@ -23,7 +23,6 @@ class RealTimeBudget {
     is_exhausted_ = is_exhausted_ ? balance_ < kCapacity : balance_.count() <= 0;
   }
 
-  bool has_surplus() const { return !is_exhausted_ && balance_ > kCapacity * 9 / 10; }
   bool is_low() const { return !is_exhausted_ && balance_ < kCapacity * 3 / 4; }
   // True from when the bucket is empty until it is full.
   bool is_exhausted() const { return is_exhausted_; }

@@ -27,7 +27,6 @@ class ElevatedPriority {
   bool is_real_time_permitted() const { return is_real_time_permitted_; }
   // True while the thread must use less CPU time to keep its priority.
   bool is_budget_low() const { return !is_suspended_ && budget_.is_low(); }
-  bool has_budget_surplus() const { return budget_.has_surplus(); }
   // The thread calls this after each unit of work. Usually it only reads the clock.
   void enforce_budget();
   // A suspended thread has no real-time priority, so it may spin.

@@ -9,8 +9,6 @@
 
 #include "network/sockets.h"
 
-#include "base/tuning.h"
-
 namespace remora {
 namespace {
 
@@ -235,7 +233,7 @@ void SocketStream::flush_output(IoLoop::FlushPhase phase) {
   output_state_ = OutputState::kIdle;
   if (output_.is_worker_running()) {
     output_.pass_queue_to_worker();
-  } else if (get_queued_bytes() > static_cast<size_t>(REMORA_TUNING(INLINE, kMaxInlineOutputBytes)) && decrypter_ && reactor_->has_workers()) {
+  } else if (get_queued_bytes() > kMaxInlineOutputBytes && decrypter_ && reactor_->has_workers()) {
     output_.start_worker(*reactor_, socket_.get(), lifetime_.guard([this] {
       finish_background_send();
       continue_output();

@@ -16,8 +16,6 @@
 #include "base/status_macros.h"
 #include "os/system_error.h"
 
-#include "base/tuning.h"
-
 namespace remora {
 namespace {
 
@@ -105,8 +103,6 @@ FileDescriptor open_tcp_socket(const SocketAddress& address) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (REMORA_TUNING(RENO, 0) != 0)
-    REMORA_CHECK(setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4) == 0);
   return socket;
 }
 

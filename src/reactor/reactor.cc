@@ -15,8 +15,6 @@
 #include "base/polling_requests.h"
 #include "os/system_error.h"
 
-#include "base/tuning.h"
-
 namespace remora {
 namespace {
 
@@ -32,7 +30,6 @@ constexpr Duration kMinSleepDuration = 3us;
 constexpr Duration kPauseDuration = 50us;
 constexpr Duration kPauseInterval = 100us;
 
-thread_local Instant spin_start_time;
 constinit thread_local const Reactor* running_reactor = nullptr;
 
 }  // namespace
@@ -57,7 +54,7 @@ Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescri
       has_workers_(options.has_workers),
       polling_policy_(kPollDuration),
       stall_detector_(*this, options.name, options.stall_threshold),
-      workers_("reactor-worker", static_cast<size_t>(REMORA_TUNING(WORKERS, 2)),
+      workers_("reactor-worker", /*max_thread_count=*/2,
                scheduling_mode_ == SchedulingMode::kNormal ? WorkerPool::Priority::kNormal
                                                            : WorkerPool::Priority::kElevated) {
   // Each write or expiry is an edge, so the counters are never read.
@@ -101,7 +98,7 @@ void Reactor::keep_priority() {
     pause_busy_duration_ = get_busy_duration();
   } else if (get_busy_duration() - pause_busy_duration_ >= kPauseInterval) {
     pause_busy_duration_ = get_busy_duration();
-    std::this_thread::sleep_for(kPauseDuration * REMORA_TUNING(PAUSE, 50) / 50);
+    std::this_thread::sleep_for(kPauseDuration);
   }
 }
 
@@ -221,10 +218,6 @@ bool Reactor::prepare_wait() {
     if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
     return false;
   }
-  if (!ready_events_.empty() || has_polled_event_) spin_start_time = now;
-  if (is_busy && priority_ && priority_->has_budget_surplus() &&
-      now - spin_start_time < 1us * REMORA_TUNING(SPIN, 0))
-    return false;
   return !has_queued_callbacks() && timers_.get_next_deadline().value_or(Instant::max()) > now;
 }
 

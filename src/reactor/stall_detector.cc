@@ -5,13 +5,10 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <map>
 #include <mutex>
 
 #include "base/thread_priority.h"
 #include "reactor/loop_threads.h"
-
-#include "base/tuning.h"
 
 namespace remora {
 namespace {
@@ -63,21 +60,6 @@ void StallDetector::finish_handler(const std::type_info& handler) {
   iteration_.duration += duration;
   if (account_ != nullptr) std::exchange(account_, nullptr)->add_duration(duration);
   ++iteration_.handler_count;
-  if (REMORA_TUNING(TRACE, 0) != 0 && thread_name_ == "io0") {
-    thread_local std::map<const std::type_info*, std::pair<Duration, int>> long_handlers;
-    thread_local Instant dump_time;
-    if (duration > 100us) {
-      long_handlers[&handler].first += duration;
-      ++long_handlers[&handler].second;
-    }
-    if (now > dump_time + 2s) {
-      dump_time = now;
-      for (const auto& [type, total] : std::exchange(long_handlers, {})) {
-        spdlog::info("TRACE {} {} {} {}", time(nullptr), total.first / 1us, total.second,
-                     format_type_name(*type));
-      }
-    }
-  }
   if (duration <= iteration_.longest_duration) return;
   iteration_.longest_duration = duration;
   iteration_.longest_handler = &handler;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/tuning.h"
-
 namespace remora {
 namespace {
 
@@ -18,8 +16,6 @@ constexpr Duration kBackoffDuration = 1ms;
 constexpr LatencySignal::Tolerance kWriteTolerance{1.25, 300us};
 // A read of flash waits for the program of a page, whatever the rate of the writes.
 constexpr LatencySignal::Tolerance kReadTolerance{1.25, 600us};
-// A store's latency is about a quarter of its guests', so it may rise by more than the slowdown.
-constexpr Duration kToleratedStoreDelay = 200us;
 // For repairs, and for other copies up to the minimum rate.
 constexpr LatencySignal::Tolerance kUrgentTolerance{1.4, 1ms};
 // The guaranteed rate is the minimum rate divided by this.
@@ -104,13 +100,7 @@ LatencySignal::Tolerance CopyRateController::get_tolerance(const Signal& signal,
       now <= last_repair_time_ + kIdleDelay) {
     return kUrgentTolerance;
   }
-  LatencySignal::Tolerance tolerance =
-      &signal == &signals_[kReads] ? kReadTolerance : kWriteTolerance;
-  if (REMORA_TUNING(DELAY, 0) != 0 && &signal != &signals_[kCommits]) {
-    tolerance.min_latency =
-        std::max(tolerance.min_latency, signal.latency.get_reference_p99() + kToleratedStoreDelay);
-  }
-  return tolerance;
+  return &signal == &signals_[kReads] ? kReadTolerance : kWriteTolerance;
 }
 
 void CopyRateController::advance_window(Instant now) {

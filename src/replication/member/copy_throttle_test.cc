@@ -159,13 +159,6 @@ TEST_F(CopyThrottleTest, ToleratesAnySlowdownWhileTheLatencyStaysLow) {
       100);
 }
 
-TEST_F(CopyThrottleTest, ToleratesASmallDelayOfAppendsButNotOfCommits) {
-  const auto get_latency = [](double rate) { return rate > 300 ? 450us : 300us; };
-  EXPECT_GT(measure_steady_rate(get_latency), 900);
-  is_network_limiting = true;
-  EXPECT_LT(measure_steady_rate(get_latency), 330);
-}
-
 TEST_F(CopyThrottleTest, StabilizesNearTheRateAtWhichGuestsSlowDown) {
   const double rate = measure_steady_rate([](double rate) { return rate > 300 ? 1ms : 500us; });
   EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));

@@ -51,10 +51,9 @@ Duration LatencySignal::get_reference_p99() const {
 void LatencySignal::start_window(Tolerance tolerance) {
   late_latency_ = kMaxToleratedLatency;
   if (reference_log_p99_) {
-    late_latency_ = std::min(
-        std::max(std::chrono::duration_cast<Duration>(tolerance.slowdown * get_reference_p99()),
-                 tolerance.min_latency),
-        kMaxToleratedLatency);
+    late_latency_ =
+        std::clamp(std::chrono::duration_cast<Duration>(tolerance.slowdown * get_reference_p99()),
+                   tolerance.min_latency, kMaxToleratedLatency);
   }
 }
 

@@ -6,8 +6,6 @@
 #include "base/check.h"
 #include "replication/owner/link_congestion.h"
 
-#include "base/tuning.h"
-
 namespace remora {
 namespace {
 
@@ -151,7 +149,6 @@ bool WriteStream::is_receiving(const MemberLink& link) const {
 // That is the slowest remote member of four or more, as during a relocation. Holding keeps it the
 // slowest until another one stalls.
 bool WriteStream::may_hold_frame(const MemberLink& link) const {
-  if (REMORA_TUNING(HOLD, 1) == 0) return false;
   if (late_members_ != 0 || get_last_sequence() - commit_point_ < kMinHoldingCount) return false;
   const MemberMask copies = links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
   if (std::popcount(copies) <= kCopyCount) return false;

@@ -4,8 +4,6 @@
 
 #include "base/status_macros.h"
 
-#include "base/tuning.h"
-
 namespace remora::store {
 namespace {
 
@@ -58,7 +56,7 @@ uint64_t LiveBlockScan::get_section_index(const BlockReference& reference) const
 }
 
 void LiveBlockScan::look_up_slice() {
-  for (size_t count = static_cast<size_t>(REMORA_TUNING(SCAN, kMaxSliceBlocks)) * pace_.requests_per_step; count > 0;) {
+  for (size_t count = kMaxSliceBlocks * pace_.requests_per_step; count > 0;) {
     const auto candidates = remainder_.first(std::min(count, remainder_.size()));
     const std::span references(
         candidates.begin(), std::ranges::find_if(candidates, [&](const BlockReference& reference) {
@@ -140,7 +138,7 @@ bool LiveBlockScan::read_next_window() {
     ++next_offset_;
   if (next_offset_ == kSectionBlocks) return false;
   const uint64_t first_offset = next_offset_;
-  const uint64_t end_offset = std::min(first_offset + static_cast<uint64_t>(REMORA_TUNING(WINDOW, kMaxWindowBlocks)), kSectionBlocks);
+  const uint64_t end_offset = std::min(first_offset + kMaxWindowBlocks, kSectionBlocks);
   for (uint64_t offset = first_offset;
        offset < end_offset && offset <= next_offset_ + kMaxGapBlocks; ++offset) {
     if (blocks_by_offset_[offset] != nullptr) next_offset_ = offset + 1;

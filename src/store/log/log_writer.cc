@@ -4,8 +4,6 @@
 
 #include "base/check.h"
 
-#include "base/tuning.h"
-
 namespace remora::store {
 namespace {
 
@@ -188,7 +186,7 @@ void LogWriter::submit_batches() {
   while (submitted_count_ < std::min(kMaxSubmittedBatches, batches_.size())) {
     if (has_open_batch_ && submitted_count_ + 1 == batches_.size()) {
       // A small batch grows while another is written; see journal/tail-latency.md.
-      const bool is_small = batches_.back().count_data_blocks() < static_cast<uint64_t>(REMORA_TUNING(PIPE, kMinPipelinedBlocks));
+      const bool is_small = batches_.back().count_data_blocks() < kMinPipelinedBlocks;
       if ((submitted_count_ > 0 && is_small) || waiters_.empty() ||
           waiters_.back().position <= cursor_.position) {
         return;
