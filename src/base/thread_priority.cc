@@ -8,12 +8,15 @@
 #include <ctime>
 #include <utility>
 
+#include "base/thread_saturation.h"
+
 namespace remora {
 namespace {
 
 using std::chrono::nanoseconds;
 
 constexpr nanoseconds kSampleInterval = std::chrono::milliseconds(4);
+constexpr int kSaturationPercent = 66;  // Of a core, during one sample.
 constexpr nanoseconds kShortTimeSlice = std::chrono::microseconds(100);  // The kernel's minimum.
 
 // struct sched_attr of sched_setattr(2), which glibc 2.36 does not declare.
@@ -45,6 +48,7 @@ nanoseconds get_processor_time() {
 }
 
 void reset_thread_priority() {
+  is_thread_saturated = false;
   const int policy = sched_getscheduler(0);
   if (policy == SCHED_RR || policy == SCHED_OTHER) try_set_attributes({});
 }
@@ -59,8 +63,12 @@ void ElevatedPriority::enforce_budget() {
   if (now - sample_time_ < kSampleInterval) return;
   const nanoseconds processor_time = get_processor_time();
   const bool was_exhausted = budget_.is_exhausted();
-  budget_.record_usage(now - std::exchange(sample_time_, now),
-                       processor_time - std::exchange(sampled_processor_time_, processor_time));
+  const nanoseconds elapsed_time = now - std::exchange(sample_time_, now);
+  const nanoseconds used_time =
+      processor_time - std::exchange(sampled_processor_time_, processor_time);
+  budget_.record_usage(elapsed_time, used_time);
+  is_thread_saturated =
+      !budget_.is_exhausted() && used_time >= elapsed_time / 100 * kSaturationPercent;
   if (budget_.is_exhausted() != was_exhausted)
     try_set_attributes(was_exhausted ? kRealTime : kShortSlice);
 }
@@ -68,6 +76,7 @@ void ElevatedPriority::enforce_budget() {
 void ElevatedPriority::set_suspended(bool is_suspended) {
   if (std::exchange(is_suspended_, is_suspended) == is_suspended || !is_real_time_permitted_)
     return;
+  is_thread_saturated = false;
   sampled_processor_time_ = get_processor_time();
   try_set_attributes(is_suspended || budget_.is_exhausted() ? kShortSlice : kRealTime);
 }

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/thread_cores.h"
+#include "base/thread_saturation.h"
 #include "base/worker_pool.h"
 
 namespace remora {
@@ -19,7 +20,21 @@ TEST(ThreadPriorityTest, ThreadThatNeverSleepsLosesAndRegainsRealTimePriority) {
       ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "policy=" << policy;
       priority.enforce_budget();
     }
+    if (policy == SCHED_OTHER) EXPECT_FALSE(is_thread_saturated);
   }
+}
+
+TEST(ThreadPriorityTest, ThreadThatNeverSleepsIsSaturatedUntilItIsSuspended) {
+  ElevatedPriority priority;
+  if (!priority.is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
+  EXPECT_FALSE(is_thread_saturated);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+  while (!is_thread_saturated) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    priority.enforce_budget();
+  }
+  priority.set_suspended(true);
+  EXPECT_FALSE(is_thread_saturated);
 }
 
 TEST(ThreadPriorityTest, WorkerInheritsNeitherThePriorityNorTheCoreOfItsCreator) {

@@ -54,7 +54,7 @@ class IoLoop : public EventLoop {
   virtual void remove_poller(Poller& poller) = 0;
   // False if the loop should do long tasks itself, because no request waits for it.
   virtual bool has_workers() const { return true; }
-  // Runs `task` on one of two worker threads, which start on first use, then `done` on the loop.
+  // Runs `task` on one of three worker threads, which start on demand, then `done` on the loop.
   virtual void run_on_worker(Callback<void()> task, Callback<void()> done) = 0;
 };
 

@@ -54,7 +54,7 @@ Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescri
       has_workers_(options.has_workers),
       polling_policy_(kPollDuration),
       stall_detector_(*this, options.name, options.stall_threshold),
-      workers_("reactor-worker", /*max_thread_count=*/2,
+      workers_("reactor-worker", /*max_thread_count=*/3,
                scheduling_mode_ == SchedulingMode::kNormal ? WorkerPool::Priority::kNormal
                                                            : WorkerPool::Priority::kElevated) {
   // Each write or expiry is an edge, so the counters are never read.
