@@ -50,13 +50,13 @@ add_subdirectory(src/images)
 add_subdirectory(src/client)
 add_subdirectory(src/transfer)
 add_subdirectory(src/libvirt)
+add_subdirectory(src/patch)
+add_subdirectory(src/setup)
+add_subdirectory(src/dev)
 
 # The programs `remorad` and `remora`.
 add_subdirectory(src/daemon)
 add_subdirectory(src/cli/client)
-add_subdirectory(src/cli/patch)
-add_subdirectory(src/cli/setup)
-add_subdirectory(src/cli/dev)
 add_subdirectory(src/cli)
 
 # Benchmarks.

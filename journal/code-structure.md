@@ -52,13 +52,17 @@ and the host's handlers check it. Checking it at dispatch was rejected:
 |---|---|
 | `images` | Raw and qcow2 writers, export chains and checksums, qemu-img |
 | `client` | The blocking connections, which both of the next two need |
-| `transfer` | Import, restore and export. They return values, and `cli/client/image_commands.cc` prints them. |
+| `transfer` | Import, restore, export, salvage, rollback and snapshot streams. They return values, and `cli/client` prints them. |
 | `libvirt` | The hook and hot plug, printed by `cli/libvirt_command_line.cc` |
+| `patch` | The orchestrator, its state file and its hook. The simulator no longer links any `cli` library. |
+| `setup`, `dev` | Cluster set-up and dev clusters, whole. |
 
 `images` and `transfer` still write progress bars and warnings to stderr. A progress callback would pass through every
 function for one implementation, so `ProgressBar` moved to `os`, beside `print_diagnostic()`.
 
-Logic that remains in `src/cli`: the patch orchestrator, cluster set-up, dev clusters, salvage and the receipt of a snapshot stream.
+`setup` and `dev` still return an `Output`, with its text and JSON, which `cli` prints. Most of their results are a few sentences
+of instructions, so a result type for each would have been a rewrite with one reader. `cli/client/patch_command.cc` still locks and
+creates the state file from the arguments, and `cli/metadata_commands.cc` still connects to etcd.
 
 ## Duplicates and dead code
 

@@ -1,17 +1,17 @@
-#include "cli/patch/orchestrator.h"
+#include "patch/orchestrator.h"
 #include "simulation/fleet/steps.h"
 #include "simulation/hosts/invariants.h"
 
 namespace remora::fleet {
 namespace {
 
-class SimulatedHypervisor final : public cli::PatchEnvironment {
+class SimulatedHypervisor final : public patch::PatchEnvironment {
  public:
   SimulatedHypervisor(Testbed& testbed, int min_copy_count)
       : testbed_(testbed), options_(testbed.get_options()), min_copy_count_(min_copy_count) {}
 
   // A host sends one VM at a time.
-  void migrate_guests(const std::string& source, const cli::Destinations& destinations,
+  void migrate_guests(const std::string& source, const patch::Destinations& destinations,
                       StatusCallback done) override {
     if (destinations.empty()) return done(absl::OkStatus());
     proto::MigrateVolumeRequest request;
@@ -19,7 +19,7 @@ class SimulatedHypervisor final : public cli::PatchEnvironment {
     request.set_host(destinations.begin()->second);
     migrate_guest(request,
                   [this, source, done = std::move(done),
-                   remaining = cli::Destinations(++destinations.begin(), destinations.end())](
+                   remaining = patch::Destinations(++destinations.begin(), destinations.end())](
                       const absl::Status& status) mutable {
                     status.ok() ? migrate_guests(source, remaining, std::move(done)) : done(status);
                   });
@@ -44,7 +44,7 @@ class SimulatedHypervisor final : public cli::PatchEnvironment {
     });
   }
 
-  absl::Status save_state(const cli::PatchState& /*state*/) override { return absl::OkStatus(); }
+  absl::Status save_state(const patch::PatchState& /*state*/) override { return absl::OkStatus(); }
 
   void report_progress(const std::string& message) override {
     if (!options_.prints_progress) return;
@@ -84,12 +84,12 @@ class SimulatedHypervisor final : public cli::PatchEnvironment {
 }  // namespace
 
 absl::StatusOr<Report> run_patch_step(bool drains_hosts, Testbed& testbed) {
-  cli::PatchState state{.drains_hosts = drains_hosts,
-                        .max_batch_size = testbed.get_options().batch_size};
+  patch::PatchState state{.drains_hosts = drains_hosts,
+                          .max_batch_size = testbed.get_options().batch_size};
   for (const auto& [name, host] : testbed.hosts) state.pending_hosts.insert(name);
   SimulatedHypervisor hypervisor(testbed, drains_hosts ? kCopyCount : kCopyCount - 1);
-  cli::Orchestrator orchestrator(testbed.client.process, testbed.get_leader(), hypervisor, state,
-                                 {});
+  patch::Orchestrator orchestrator(testbed.client.process, testbed.get_leader(), hypervisor, state,
+                                   {});
   absl::Status result;
   absl::Status completion = absl::DeadlineExceededError("the patch cycle has not ended");
   orchestrator.run_cycle([&](absl::Status status) {

@@ -56,7 +56,8 @@ absl::Status Testbed::call_leader(const rpc::Method<Request, Response>& method,
     status = response.status();
     has_reply = true;
   });
-  REMORA_CHECK(scheduler.run_until([&] { return has_reply; }, 2 * cli::LeaderClient::kRetryPeriod));
+  REMORA_CHECK(
+      scheduler.run_until([&] { return has_reply; }, 2 * patch::LeaderClient::kRetryPeriod));
   return status;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/patch/leader_client.h"
+#include "patch/leader_client.h"
 #include "simulation/fleet/options.h"
 #include "simulation/placement/fake_cluster.h"
 
@@ -19,7 +19,7 @@ class Testbed : public placement::FakeCluster {
   void crash_leader();
 
   const FleetOptions& get_options() const { return options_; }
-  cli::LeaderClient& get_leader() { return leader_; }
+  patch::LeaderClient& get_leader() { return leader_; }
   // These two are totals since the start.
   double get_modelled_hours() const;
   double get_copied_tib();
@@ -39,7 +39,7 @@ class Testbed : public placement::FakeCluster {
   absl::Status call_leader(const rpc::Method<Request, Response>& method, const Request& request);
 
   FleetOptions options_;
-  cli::LeaderClient leader_;
+  patch::LeaderClient leader_;
 };
 
 }  // namespace remora::fleet

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "cli/patch/leader_client.h"
 #include "metadata/batching_store.h"
+#include "patch/leader_client.h"
 #include "reactor/reactor.h"
 #include "simulation/fleet/options.h"
 #include "simulation/fleet/volume_sizes.h"
@@ -39,7 +39,7 @@ class LiveFleet {
   std::unique_ptr<KeyValueStore> etcd_;
   std::optional<metadata::BatchingStore> batching_store_;
   std::optional<SimulatedFleet> fleet_;
-  std::optional<cli::LeaderClient> leader_;
+  std::optional<patch::LeaderClient> leader_;
   Timer boot_timer_{reactor_};
 };
 

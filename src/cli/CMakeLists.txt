@@ -1,5 +1,5 @@
 # CLI11, nlohmann-json and toml++ are used as headers only, so `remora` loads no library for them.
-remora_library(cli DEPENDS remora_cli_dev remora_cli_patch remora_cli_setup remora_libvirt remora_recovery)
+remora_library(cli DEPENDS remora_cli_client remora_dev remora_libvirt)
 target_compile_definitions(remora_cli PRIVATE REMORA_VERSION="${PROJECT_VERSION}")
 
 add_executable(remora main.cc)

@@ -38,7 +38,7 @@ struct Arguments : CommonArguments {
   CopyArguments copies;
   EventArguments events;
   TopArguments top;
-  DevArguments dev;
+  dev::DevArguments dev;
   LibvirtArguments libvirt;
 };
 

@@ -5,7 +5,7 @@
 namespace remora::cli {
 namespace {
 
-void add_dev_options(CLI::App& command, DevOptions& options) {
+void add_dev_options(CLI::App& command, dev::DevOptions& options) {
   add_parsed_option(command, "--nodes", "N", options.node_count, parse_count,
                     "Number of hosts, at least 3; required for a new cluster");
   add_parsed_option(command, "--devices", "N", options.device_count, parse_count,
@@ -34,7 +34,7 @@ void add_dev_options(CLI::App& command, DevOptions& options) {
 
 }  // namespace
 
-void add_dev_commands(CLI::App& app, CommonArguments& common, DevArguments& dev) {
+void add_dev_commands(CLI::App& app, CommonArguments& common, dev::DevArguments& dev) {
   CLI::App& group =
       *app.add_subcommand("dev", "Run a cluster of local processes, and inject faults");
   const auto add_dev_command = [&](const char* name, auto run, const char* description) -> auto& {
@@ -50,19 +50,19 @@ void add_dev_commands(CLI::App& app, CommonArguments& common, DevArguments& dev)
         ->required();
   };
 
-  add_dev_options(add_dev_command("up", start_cluster,
+  add_dev_options(add_dev_command("up", dev::start_cluster,
                                   "Start a new or stopped cluster, and wait until it is ready"),
                   dev.options);
-  add_dev_command("down", stop_cluster, "Stop every process, and keep the data");
-  add_dev_command("status", show_cluster, "List the processes");
-  add_process_command("kill", kill_processes, "Send SIGKILL, and wait for the exit");
-  add_process_command("pause", pause_processes, "Send SIGSTOP");
-  add_process_command("resume", resume_processes, "Send SIGCONT");
-  add_process_command("restart", restart_processes,
+  add_dev_command("down", dev::stop_cluster, "Stop every process, and keep the data");
+  add_dev_command("status", dev::show_cluster, "List the processes");
+  add_process_command("kill", dev::kill_processes, "Send SIGKILL, and wait for the exit");
+  add_process_command("pause", dev::pause_processes, "Send SIGSTOP");
+  add_process_command("resume", dev::resume_processes, "Send SIGCONT");
+  add_process_command("restart", dev::restart_processes,
                       "Stop a process if it runs, start it, and wait until it is ready");
-  add_process_command("wipe", wipe_hosts, "Delete a stopped host's data");
+  add_process_command("wipe", dev::wipe_hosts, "Delete a stopped host's data");
 
-  auto& init = add_dev_command("init", initialize_cluster,
+  auto& init = add_dev_command("init", dev::initialize_cluster,
                                "Create certificates and configuration files, and start nothing");
   add_dev_options(init, dev.options);
   init.add_option("--address", dev.options.addresses,

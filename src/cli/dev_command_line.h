@@ -2,11 +2,11 @@
 #pragma once
 
 #include "cli/command_definition.h"
-#include "cli/dev/dev_commands.h"
+#include "dev/dev_commands.h"
 
 namespace remora::cli {
 
 // `common` and `dev` must outlive the parsing and the command.
-void add_dev_commands(CLI::App& app, CommonArguments& common, DevArguments& dev);
+void add_dev_commands(CLI::App& app, CommonArguments& common, dev::DevArguments& dev);
 
 }  // namespace remora::cli

@@ -1,9 +1,9 @@
 #include "cli/host_command_line.h"
 
 #include "cli/client/maintenance_commands.h"
-#include "cli/patch/patch_command.h"
-#include "cli/setup/revocation_commands.h"
+#include "cli/client/patch_command.h"
 #include "config/sizes.h"
+#include "setup/revocation_commands.h"
 
 namespace remora::cli {
 namespace {
@@ -39,7 +39,8 @@ CommandResult patch_as_administrator(PlacementClient& client, const HostArgument
 // that.
 CommandResult remove_and_revoke_host(const CommonArguments& common, const HostArguments& host) {
   const std::filesystem::path directory = common.get_directory_or_default();
-  if (const absl::Status status = AuthorityDirectory::open(directory).status(); !status.ok()) {
+  if (const absl::Status status = setup::AuthorityDirectory::open(directory).status();
+      !status.ok()) {
     return absl::Status(
         status.code(),
         fmt::format("cannot revoke the credentials of '{}', which --keep-credentials skips: {}",
@@ -48,7 +49,7 @@ CommandResult remove_and_revoke_host(const CommonArguments& common, const HostAr
   REMORA_ASSIGN_OR_RETURN(Output output, run_client_command(remove_host, common, host));
   if (!output.status.ok()) return output;
   REMORA_ASSIGN_OR_RETURN(const Output revocation,
-                          revoke_certificates(directory, {.names = {host.name}}));
+                          setup::revoke_certificates(directory, {.names = {host.name}}));
   output.json.update(revocation.json);
   output.text += revocation.text;
   output.status = revocation.status;

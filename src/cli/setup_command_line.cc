@@ -5,15 +5,15 @@
 #include <memory>
 
 #include "base/status_macros.h"
-#include "cli/setup/cluster_commands.h"
-#include "cli/setup/install_command.h"
-#include "cli/setup/join_commands.h"
-#include "cli/setup/revocation_commands.h"
-#include "cli/setup/rotation_commands.h"
 #include "config/addresses.h"
 #include "config/daemon_config.h"
 #include "config/sizes.h"
 #include "metadata/domain_names.h"
+#include "setup/cluster_commands.h"
+#include "setup/install_command.h"
+#include "setup/join_commands.h"
+#include "setup/revocation_commands.h"
+#include "setup/rotation_commands.h"
 
 namespace remora::cli {
 namespace {
@@ -82,7 +82,7 @@ void add_init_options(CLI::App& command, ClusterConfig& config) {
 
 // Returns a function that adds a command which runs in the administrator's directory.
 auto make_cluster_command_adder(CommonArguments& common,
-                                const std::shared_ptr<ClusterArguments>& arguments) {
+                                const std::shared_ptr<setup::ClusterArguments>& arguments) {
   return [&common, arguments](CLI::App& group, const char* name, auto run,
                               const char* description) -> auto& {
     return add_command(
@@ -93,44 +93,44 @@ auto make_cluster_command_adder(CommonArguments& common,
   };
 }
 
-void add_validity_option(CLI::App& command, ClusterArguments& arguments) {
+void add_validity_option(CLI::App& command, setup::ClusterArguments& arguments) {
   add_parsed_option(command, "--days", "N", arguments.validity, parse_validity,
                     "The certificates' validity (default: as before, or 3653 for a new name)");
 }
 
-void add_output_option(CLI::App& command, ClusterArguments& arguments) {
+void add_output_option(CLI::App& command, setup::ClusterArguments& arguments) {
   command.add_option("--output", arguments.output_directory, "An absent or empty directory")
       ->type_name("DIR")
       ->required();
 }
 
 void add_certificate_commands(CLI::App& group, CommonArguments& common) {
-  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto arguments = std::make_shared<setup::ClusterArguments>();
   const auto add_cluster_command = make_cluster_command_adder(common, arguments);
   add_command(group, common, "certificates",
               "List the certificates in the cluster directory, with their expiry",
-              [&common] { return list_certificates(common.get_directory_or_default()); });
-  auto& renew = add_cluster_command(group, "renew", renew_certificates,
+              [&common] { return setup::list_certificates(common.get_directory_or_default()); });
+  auto& renew = add_cluster_command(group, "renew", setup::renew_certificates,
                                     "Give certificates new keys and a new expiry");
   renew.add_option("NAME", arguments->names, "Certificates (default: all)")->type_name("");
   add_validity_option(renew, *arguments);
-  auto& export_command = add_cluster_command(group, "export", export_credentials,
+  auto& export_command = add_cluster_command(group, "export", setup::export_credentials,
                                              "Write the newest credentials for `cluster install`");
   export_command.add_option("NAME", arguments->names, "The certificates of one machine or client")
       ->type_name("")
       ->required();
   add_output_option(export_command, *arguments);
-  auto& install =
-      add_command(group, common, "install", "Update the credentials of this machine or client",
-                  [&common, arguments] {
-                    return install_credentials(common.get_directory_or_default(), *arguments);
-                  });
+  auto& install = add_command(
+      group, common, "install", "Update the credentials of this machine or client",
+      [&common, arguments] {
+        return setup::install_credentials(common.get_directory_or_default(), *arguments);
+      });
   install
       .add_option("CREDENTIALS", arguments->credentials_directory, "The output of `cluster export`")
       ->type_name("")
       ->required();
   install.add_flag("--force", arguments->is_forced, "Even if that skips a step of a rotation");
-  auto& revoke = add_cluster_command(group, "revoke", revoke_certificates,
+  auto& revoke = add_cluster_command(group, "revoke", setup::revoke_certificates,
                                      "Make every daemon refuse the certificates of a name");
   revoke.add_option("NAME", arguments->names, "Certificates (default with --superseded: all)")
       ->type_name("");
@@ -139,11 +139,11 @@ void add_certificate_commands(CLI::App& group, CommonArguments& common) {
                   "Even if a daemon may still use a superseded one, or etcd accept a revoked one");
   CLI::App& rotate = *group.add_subcommand("rotate-authority",
                                            "Replace the certificate authority, in three steps");
-  add_cluster_command(rotate, "prepare", prepare_rotation,
+  add_cluster_command(rotate, "prepare", setup::prepare_rotation,
                       "Create a new authority, and trust both");
-  auto& switch_step = add_cluster_command(rotate, "switch", switch_authority,
+  auto& switch_step = add_cluster_command(rotate, "switch", setup::switch_authority,
                                           "Renew every certificate under the new authority");
-  auto& finish_step = add_cluster_command(rotate, "finish", finish_rotation,
+  auto& finish_step = add_cluster_command(rotate, "finish", setup::finish_rotation,
                                           "Stop trusting the previous authority");
   for (CLI::App* step : {&switch_step, &finish_step}) {
     step->add_flag("--force", arguments->is_forced, "Even if a daemon that may run is unreachable");
@@ -151,10 +151,10 @@ void add_certificate_commands(CLI::App& group, CommonArguments& common) {
 }
 
 void add_cluster_commands(CLI::App& app, CommonArguments& common) {
-  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto arguments = std::make_shared<setup::ClusterArguments>();
   const auto add_cluster_command = make_cluster_command_adder(common, arguments);
   CLI::App& group = *app.add_subcommand("cluster", "Create a cluster and manage its certificates");
-  add_init_options(add_cluster_command(group, "init", create_cluster,
+  add_init_options(add_cluster_command(group, "init", setup::create_cluster,
                                        "Create the certificate authority and an administrator"),
                    arguments->config);
 
@@ -169,26 +169,28 @@ void add_cluster_commands(CLI::App& app, CommonArguments& common) {
   const auto add_name_option = [&](CLI::App& command, const char* description) {
     command.add_option("NAME", arguments->name, description)
         ->type_name("")
-        ->check(make_validator(validate_certificate_name))
+        ->check(make_validator(setup::validate_certificate_name))
         ->required();
   };
-  add_issue_command("etcd", issue_etcd, "Write the credentials for `join etcd`");
-  add_issue_command("placement", issue_placement, "Write the credentials for `join placement`");
-  add_name_option(add_issue_command("host", issue_host, "Write the credentials for `join host`"),
-                  "The host");
+  add_issue_command("etcd", setup::issue_etcd, "Write the credentials for `join etcd`");
+  add_issue_command("placement", setup::issue_placement,
+                    "Write the credentials for `join placement`");
+  add_name_option(
+      add_issue_command("host", setup::issue_host, "Write the credentials for `join host`"),
+      "The host");
   auto& client =
-      add_issue_command("client", issue_client, "Write a cluster directory for a client");
+      add_issue_command("client", setup::issue_client, "Write a cluster directory for a client");
   add_name_option(client, "The person or program");
   add_parsed_option(client, "--role", "ROLE", arguments->role, parse_client_role,
                     "administrator, volume-manager, hypervisor or read-only")
       ->required();
 
   add_certificate_commands(group, common);
-  add_cluster_command(group, "grant-etcd-access", restore_etcd_access,
+  add_cluster_command(group, "grant-etcd-access", setup::restore_etcd_access,
                       "Restore the etcd users and the revocations, as in a new etcd");
 }
 
-void add_daemon_options(CLI::App& command, JoinArguments& arguments) {
+void add_daemon_options(CLI::App& command, setup::JoinArguments& arguments) {
   command
       .add_option("--http-address", arguments.http_address,
                   "Serves metrics without authentication (default: on loopback)")
@@ -198,7 +200,7 @@ void add_daemon_options(CLI::App& command, JoinArguments& arguments) {
                                "This daemon's certificate from an existing etcd's authority");
 }
 
-void add_host_options(CLI::App& command, JoinArguments& arguments) {
+void add_host_options(CLI::App& command, setup::JoinArguments& arguments) {
   command.add_option("--domain", arguments.host.domain, "The failure domain, such as a rack")
       ->type_name("NAME")
       ->check(make_validator(metadata::validate_domain))
@@ -228,7 +230,7 @@ void add_host_options(CLI::App& command, JoinArguments& arguments) {
 }
 
 void add_join_commands(CLI::App& app, CommonArguments& common) {
-  const auto arguments = std::make_shared<JoinArguments>();
+  const auto arguments = std::make_shared<setup::JoinArguments>();
   CLI::App& group = *app.add_subcommand("join", "Configure a daemon on this machine");
   const auto add_join_command = [&](const char* name, auto run, const char* description) -> auto& {
     CLI::App& command = add_command(group, common, name, description, [&common, arguments, run] {
@@ -250,16 +252,17 @@ void add_join_commands(CLI::App& app, CommonArguments& common) {
     return command;
   };
 
-  add_join_command("etcd", join_etcd, "Configure a member of the cluster's own etcd")
+  add_join_command("etcd", setup::join_etcd, "Configure a member of the cluster's own etcd")
       .add_option("--data-directory", arguments->etcd_data_directory,
                   "Holds etcd's data (default /var/lib/remora/etcd)")
       ->type_name("DIR");
-  auto& placement = add_join_command("placement", join_placement,
+  auto& placement = add_join_command("placement", setup::join_placement,
                                      "Configure an instance of the placement service");
   add_parsed_option(placement, "--max-overcommit", "RATIO", arguments->max_overcommit, parse_ratio,
                     "Limits full volumes and snapshots, relative to the capacity (default 1)");
   add_daemon_options(placement, *arguments);
-  auto& host = add_join_command("host", join_host, "Configure a host, and its hypervisor's client");
+  auto& host =
+      add_join_command("host", setup::join_host, "Configure a host, and its hypervisor's client");
   add_host_options(host, *arguments);
   add_daemon_options(host, *arguments);
 }

@@ -1,1 +1,1 @@
-remora_library(transfer DEPENDS remora_client remora_images)
+remora_library(transfer DEPENDS remora_client remora_images remora_recovery)

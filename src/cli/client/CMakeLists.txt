@@ -1,1 +1,1 @@
-remora_library(cli_client DEPENDS remora_recovery remora_transfer TEST_DEPENDS remora_cli_dev)
+remora_library(cli_client DEPENDS remora_patch remora_transfer TEST_DEPENDS remora_dev)

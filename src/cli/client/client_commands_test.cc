@@ -8,8 +8,8 @@
 #include "cli/client/host_commands.h"
 #include "cli/client/maintenance_commands.h"
 #include "cli/client/volume_commands.h"
-#include "cli/dev/dev_setup.h"
 #include "config/config.h"
+#include "dev/dev_setup.h"
 #include "network/tls_network.h"
 #include "os/temporary_directory.h"
 #include "proto/host_control.pb.h"
@@ -73,7 +73,8 @@ class ClientCommandsTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  DevCluster cluster_ = create_dev_cluster(directory_.get_path(), {.node_count = 3}).value();
+  dev::DevCluster cluster_ =
+      dev::create_dev_cluster(directory_.get_path(), {.node_count = 3}).value();
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   std::unique_ptr<Network> network_ =
       create_network(*reactor_, cluster_.get_tls_files(kPlacementName)).value();

@@ -4,7 +4,7 @@
 
 #include "base/status_macros.h"
 #include "cli/client/progress_output.h"
-#include "cli/client/waiting.h"
+#include "client/waiting.h"
 #include "config/sizes.h"
 #include "proto/host_control.pb.h"
 

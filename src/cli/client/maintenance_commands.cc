@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include "cli/client/progress_output.h"
-#include "cli/client/waiting.h"
+#include "client/waiting.h"
 #include "config/sizes.h"
 
 namespace remora::cli {

@@ -3,19 +3,12 @@
 
 #include <string>
 
+#include "client/progress_text.h"
 #include "os/command_output.h"
 #include "proto/maintenance.pb.h"
 
 namespace remora::cli {
 
-using VolumeReasons = google::protobuf::RepeatedPtrField<proto::VolumeReason>;
-
-// As in "12 volumes and 1.5 TiB left, 800 MiB/s, about 32m46s".
-std::string format_progress(const proto::Progress& progress);
-// Starts each entry with a newline. `total_count` may exceed the entries.
-std::string format_volume_reasons(const VolumeReasons& reasons, uint32_t total_count);
-// Starts each reason for which a host is not ready with a newline.
-std::string format_blockers(const proto::HostReadiness& readiness);
 // The host's name, its progress, and a further line for each volume that is stuck.
 std::string format_drain(const proto::DrainStatus& drain);
 

@@ -27,7 +27,4 @@ CommandResult attach_snapshot(PlacementClient& client, const SnapshotArguments& 
 CommandResult detach_snapshot(PlacementClient& client, const SnapshotArguments& arguments);
 CommandResult roll_back_volume(PlacementClient& client, const SnapshotArguments& arguments);
 
-// As roll_back_volume(), but fails unless an import has left the volume incomplete.
-absl::Status roll_back_import(PlacementClient& client, const proto::SnapshotName& snapshot);
-
 }  // namespace remora::cli

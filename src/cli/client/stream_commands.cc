@@ -1,166 +1,27 @@
 #include "cli/client/stream_commands.h"
 
+#include <fmt/core.h>
 #include <unistd.h>
 
-#include <functional>
-
-#include "backup/stream_rules.h"
-#include "cli/client/snapshot_commands.h"
-#include "client/cluster_access.h"
-#include "client/nbd_writer.h"
 #include "config/sizes.h"
-#include "metadata/clones.h"
-#include "os/interrupt.h"
 #include "os/standard_streams.h"
-#include "transfer/volume_transfer.h"
+#include "transfer/stream_transfer.h"
 
 namespace remora::cli {
-namespace {
-
-class VolumeImage final : public backup::ImageWriter {
- public:
-  explicit VolumeImage(NbdWriter writer) : writer_(std::move(writer)) {}
-
-  absl::Status write_blocks(BlockIndex first_block, Bytes data) override {
-    const uint64_t offset_bytes = first_block.value() * kBlockBytes;
-    const std::string_view text(reinterpret_cast<const char*>(data.data()), data.size());
-    return writer_.start_write(offset_bytes,
-                               text.substr(0, writer_.get_size_bytes() - offset_bytes));
-  }
-  absl::Status zero_blocks(BlockIndex first_block, uint64_t block_count) override {
-    const uint64_t offset_bytes = first_block.value() * kBlockBytes;
-    return writer_.start_zeroing(
-        offset_bytes, std::min(block_count * kBlockBytes, writer_.get_size_bytes() - offset_bytes));
-  }
-  absl::Status finish_image(const backup::ExportPoint& /*point*/) override {
-    return writer_.wait_for_writes();
-  }
-
- private:
-  NbdWriter writer_;
-};
-
-class Receiver {
- public:
-  Receiver(PlacementClient& client, ImageArguments target, backup::StreamReader& stream,
-           backup::StreamHeader header)
-      : client_(client), target_(std::move(target)), stream_(stream), header_(std::move(header)) {}
-
-  absl::Status receive_stream() {
-    const auto write_volume = std::bind_front(&Receiver::write_snapshot, this);
-    const uint64_t data_bytes = header_.data_block_count * kBlockBytes;
-    if (header_.base_content_id == 0)
-      return import_content(client_, target_, header_.size_bytes, write_volume, data_bytes);
-    REMORA_ASSIGN_OR_RETURN(const auto volume, get_volume_status(client_, target_.name));
-    REMORA_RETURN_IF_ERROR(check_is_detached(volume));
-    REMORA_ASSIGN_OR_RETURN(const auto record, read_record());
-    REMORA_ASSIGN_OR_RETURN(const auto base, backup::find_stream_base(record, header_));
-    proto::SnapshotName base_name;
-    base_name.set_volume(target_.name);
-    base_name.set_name(base.name());
-    if (record.is_importing()) REMORA_RETURN_IF_ERROR(roll_back_import(client_, base_name));
-    const auto check_volume = [&]() -> absl::StatusOr<uint64_t> {
-      REMORA_ASSIGN_OR_RETURN(const auto attached_record, read_record());
-      REMORA_ASSIGN_OR_RETURN(const auto current_base,
-                              backup::find_stream_base(attached_record, header_));
-      REMORA_RETURN_IF_ERROR(backup::check_is_unmodified(attached_record, current_base));
-      REMORA_RETURN_IF_ERROR(check_snapshot_fits(attached_record.attachment().transfer_id()));
-      return data_bytes;
-    };
-    absl::Status status =
-        modify_content(client_, target_, volume, header_.size_bytes, check_volume, write_volume);
-    if (needs_rollback_ && !is_interrupted() && roll_back_import(client_, base_name).ok()) {
-      print_diagnostic(fmt::format("remora: volume {} has the content of snapshot {} again",
-                                   target_.name, base.name()));
-    }
-    return status;
-  }
-
- private:
-  static absl::Status check_is_detached(const proto::VolumeStatus& volume) {
-    if (volume.owner().empty()) return absl::OkStatus();
-    return absl::FailedPreconditionError(
-        fmt::format("volume '{}' is attached to host '{}'; detach it before it receives a snapshot",
-                    volume.name(), volume.owner()));
-  }
-
-  absl::StatusOr<proto::VolumeRecord> read_record() {
-    proto::VolumeSourcesRequest request;
-    request.set_name(target_.name);
-    request.set_is_repeated(true);
-    REMORA_ASSIGN_OR_RETURN(const auto sources,
-                            client_.call_idempotent(rpc::kFindVolumeSources, request));
-    return sources.record();
-  }
-
-  proto::CreateSnapshotsRequest make_snapshot_request(uint64_t transfer_id) const {
-    proto::CreateSnapshotsRequest request;
-    proto::SnapshotName& snapshot = *request.add_snapshots();
-    snapshot.set_volume(target_.name);
-    snapshot.set_name(header_.snapshot_name);
-    snapshot.set_content_id(header_.content_id);
-    snapshot.set_transfer_id(transfer_id);
-    return request;
-  }
-
-  // A request without a `request_id` is a dry run.
-  absl::Status check_snapshot_fits(uint64_t transfer_id) {
-    return client_.call_idempotent(rpc::kCreateSnapshots, make_snapshot_request(transfer_id))
-        .status();
-  }
-
-  absl::Status write_snapshot(const std::string& uri, uint64_t transfer_id) {
-    // Only now does the volume exist with the snapshot's size.
-    absl::Status status = check_snapshot_fits(transfer_id);
-    needs_rollback_ = absl::IsResourceExhausted(status);
-    REMORA_RETURN_IF_ERROR(status);
-    absl::StatusOr<NbdWriter> writer = NbdWriter::open_export(uri, target_.name);
-    if (!writer.ok()) return describe_connection_failure(writer.status(), target_.host);
-    VolumeImage image(*std::move(writer));
-    status = stream_.copy_blocks(image);
-    needs_rollback_ = absl::IsDataLoss(status);
-    REMORA_RETURN_IF_ERROR(status);
-    REMORA_RETURN_IF_ERROR(image.finish_image({}));
-    proto::CreateSnapshotsRequest request = make_snapshot_request(transfer_id);
-    request.set_request_id(transfer_id);
-    return client_.call_without_late_resend(rpc::kCreateSnapshots, request).status();
-  }
-
-  PlacementClient& client_;
-  const ImageArguments target_;
-  backup::StreamReader& stream_;
-  const backup::StreamHeader header_;
-  bool needs_rollback_ = false;
-};
-
-}  // namespace
 
 CommandResult send_snapshot(PlacementClient& client, const SnapshotArguments& arguments) {
   if (isatty(STDOUT_FILENO) != 0)
     return absl::InvalidArgumentError("stdout is a terminal; redirect it to a file or a pipe");
-  const std::string& name = arguments.snapshot.name();
-  REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
-  REMORA_ASSIGN_OR_RETURN(const auto sources, access->find_sources(arguments.snapshot.volume()));
-  REMORA_ASSIGN_OR_RETURN(auto plan,
-                          backup::plan_send(sources.record(), name, arguments.base_name));
-  REMORA_ASSIGN_OR_RETURN(auto layers, metadata::list_layers(sources.record(), name));
-  // Both snapshots inherit the same blocks.
-  if (!arguments.base_name.empty()) layers.erase(layers.begin() + 1, layers.end());
-  const backup::SnapshotImage image(*access, layers);
-  REMORA_ASSIGN_OR_RETURN(plan.header.data_block_count, image.count_data_blocks(plan.since));
   backup::StreamWriter stream(write_standard_output);
-  REMORA_RETURN_IF_ERROR(stream.write_header(plan.header));
-  REMORA_RETURN_IF_ERROR(image.copy_blocks(image.get_all_blocks(), plan.since, stream));
-  REMORA_RETURN_IF_ERROR(stream.finish_image({}));
+  REMORA_RETURN_IF_ERROR(send_stream(client, arguments.snapshot, arguments.base_name, stream));
   return Output{};
 }
 
 CommandResult receive_snapshot(PlacementClient& client, const SnapshotArguments& arguments) {
   backup::StreamReader stream(read_standard_input);
-  REMORA_ASSIGN_OR_RETURN(const auto header, stream.read_header());
-  REMORA_RETURN_IF_ERROR(
-      Receiver(client, {.name = arguments.volume, .host = arguments.host}, stream, header)
-          .receive_stream());
+  REMORA_ASSIGN_OR_RETURN(
+      const auto header,
+      receive_stream(client, {.name = arguments.volume, .host = arguments.host}, stream));
   return Output{{{"volume", arguments.volume},
                  {"name", header.snapshot_name},
                  {"size_bytes", header.size_bytes}},

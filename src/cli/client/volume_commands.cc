@@ -10,7 +10,7 @@
 #include "cli/client/diagnosis_output.h"
 #include "cli/client/snapshot_commands.h"
 #include "cli/client/volume_list_commands.h"
-#include "cli/client/waiting.h"
+#include "client/waiting.h"
 #include "config/sizes.h"
 #include "proto/host_control.pb.h"
 #include "proto/volumes.pb.h"

@@ -1,1 +1,0 @@
-remora_library(cli_dev DEPENDS remora_cli_setup remora_cli_client remora_etcd)

@@ -1,1 +1,0 @@
-remora_library(cli_patch DEPENDS remora_cli_client)

@@ -1,1 +1,0 @@
-remora_library(cli_setup DEPENDS remora_cli_client remora_config remora_etcd remora_network remora_rpc)

@@ -1,0 +1,1 @@
+remora_library(dev DEPENDS remora_setup)

@@ -1,0 +1,1 @@
+remora_library(patch DEPENDS remora_client)

@@ -1,0 +1,1 @@
+remora_library(setup DEPENDS remora_client remora_config remora_etcd remora_network remora_rpc)

@@ -1,0 +1,188 @@
+#include "transfer/volume_salvage.h"
+
+#include <filesystem>
+
+#include "client/cluster_access.h"
+#include "client/nbd_writer.h"
+#include "metadata/snapshots.h"
+#include "os/interrupt.h"
+#include "os/partial_file.h"
+#include "os/progress_bar.h"
+#include "proto/backup.pb.h"
+#include "recovery/chunk_merger.h"
+#include "rpc/host_channels.h"
+#include "transfer/volume_transfer.h"
+
+namespace remora {
+namespace {
+
+using recovery::ChunkMerger;
+
+// Generous, because hosts give copy traffic a lower priority than guests.
+constexpr Duration kCallTimeout = 30s;
+
+class HostReplicaReader final : public recovery::ReplicaReader {
+ public:
+  HostReplicaReader(Reactor& reactor, Network& network, const proto::VolumeSources& sources)
+      : reactor_(reactor), channels_(reactor, network, [&sources](const std::string& name) {
+          const auto host = std::ranges::find(sources.hosts(), name, &proto::HostRecord::name);
+          return host == sources.hosts().end() ? "" : host->address();
+        }) {}
+
+  Result<proto::InspectReplicaResponse> inspect_replica(
+      const std::string& host, const proto::InspectReplicaRequest& request) override {
+    return call_host(host, rpc::kInspectReplica, request);
+  }
+  Result<proto::FillResponse> read_slice(const std::string& host,
+                                         const proto::FillRequest& request) override {
+    return call_host(host, rpc::kFill, request);
+  }
+  Result<proto::ReadTailResponse> read_tail(const std::string& host,
+                                            const proto::ReadTailRequest& request) override {
+    return call_host(host, rpc::kInspectTail, request);
+  }
+
+ private:
+  template <class Request, class Response>
+  Result<Response> call_host(const std::string& host, const rpc::Method<Request, Response>& method,
+                             const Request& request) {
+    if (is_interrupted()) return absl::CancelledError("interrupted");
+    absl::StatusOr<Response> response;
+    std::string data;
+    channels_.get_channel(host, rpc::TrafficClass::kCopy)
+        .call_with_data(method, request, kCallTimeout, [&](auto reply, Bytes reply_data) {
+          response = std::move(reply);
+          append_bytes(reply_data, data);
+          reactor_.stop();
+        });
+    reactor_.run();
+    if (response.ok()) return Reply<Response>{*std::move(response), std::move(data)};
+    return absl::Status(response.status().code(),
+                        fmt::format("{}: {}", host, std::string(response.status().message())));
+  }
+
+  Reactor& reactor_;
+  rpc::HostChannels channels_;
+};
+
+class Salvage {
+ public:
+  Salvage(ClusterAccess& access, recovery::ReplicaReader& reader,
+          const recovery::SalvageSurvey& survey)
+      : reader_(reader), survey_(survey), merger_(reader, survey) {
+    const metadata::Ancestors& ancestors = metadata::get_ancestors(
+        survey.record, survey.is_snapshot ? survey.end.value() : UINT64_MAX);
+    if (!ancestors.empty()) parent_.emplace(access, ancestors);
+  }
+
+  absl::Status copy_chunks(ChunkMerger::RangeWriter write_range) {
+    ProgressBar bar("Salvaging");
+    const auto write_and_count = [&](uint64_t offset_bytes, std::string_view data) {
+      salvaged_bytes_ += data.size();
+      return write_range(offset_bytes, data);
+    };
+    ChunkBitmap chunks = survey_.data_chunks;
+    if (parent_) REMORA_RETURN_IF_ERROR(parent_->add_data_chunks(chunks));
+    const auto chunk_count = static_cast<double>(chunks.get_count());
+    double copied_count = 0;
+    const auto write_inherited_blocks = [&](BlockIndex block, Bytes data) {
+      const uint64_t offset_bytes = block.value() * kBlockBytes;
+      const std::string_view text(reinterpret_cast<const char*>(data.data()), data.size());
+      return write_and_count(offset_bytes,
+                             text.substr(0, survey_.record.size_bytes() - offset_bytes));
+    };
+    for (auto chunk = chunks.find_first(); chunk; chunk = chunks.find_first(*chunk + 1)) {
+      REMORA_RETURN_IF_ERROR(merger_.copy_chunk(*chunk, write_and_count));
+      if (parent_)
+        REMORA_RETURN_IF_ERROR(
+            parent_->read_blocks(merger_.get_unwritten_blocks(), write_inherited_blocks));
+      bar.set_fraction(++copied_count / chunk_count);
+    }
+    return check_survey_is_current(reader_, survey_);
+  }
+
+  absl::Status copy_to_volume(PlacementClient& client, const SalvageArguments& arguments) {
+    const auto write_volume = [&](const std::string& uri,
+                                  uint64_t /*transfer_id*/) -> absl::Status {
+      absl::StatusOr<NbdWriter> writer = NbdWriter::open_export(uri, arguments.target_name);
+      if (!writer.ok()) return describe_connection_failure(writer.status(), arguments.host);
+      REMORA_RETURN_IF_ERROR(copy_chunks(std::bind_front(&NbdWriter::start_write, &*writer)));
+      return writer->wait_for_writes();
+    };
+    return import_content(client, {.name = arguments.target_name, .host = arguments.host},
+                          survey_.record.size_bytes(), write_volume);
+  }
+
+  absl::Status copy_to_file(const std::string& path) {
+    defer_termination_signals();
+    if (exists(std::filesystem::symlink_status(path)))
+      return absl::AlreadyExistsError(path + " exists");
+    REMORA_ASSIGN_OR_RETURN(const auto output, PartialFile::create(path, /*may_overwrite=*/false));
+    REMORA_RETURN_IF_ERROR(output->set_size(survey_.record.size_bytes()));
+    REMORA_RETURN_IF_ERROR(copy_chunks([&](uint64_t offset_bytes, std::string_view data) {
+      return output->write_at(offset_bytes, view_text(data));
+    }));
+    return output->publish();
+  }
+
+  SalvageResult get_result() const {
+    return {survey_, merger_.get_unreadable_blocks(), salvaged_bytes_};
+  }
+
+ private:
+  recovery::ReplicaReader& reader_;
+  const recovery::SalvageSurvey& survey_;
+  ChunkMerger merger_;
+  std::optional<backup::SnapshotImage> parent_;
+  uint64_t salvaged_bytes_ = 0;
+};
+
+absl::StatusOr<proto::VolumeSources> find_sources(PlacementClient& client,
+                                                  const SalvageArguments& arguments) {
+  // No owner changes a snapshot or a replica with lost writes, so the volume may be served.
+  if (arguments.reads_lost_writes || !arguments.snapshot_name.empty()) {
+    proto::VolumeSourcesRequest request;
+    request.set_name(arguments.name);
+    return client.call_idempotent(rpc::kFindVolumeSources, request);
+  }
+  proto::NamedVolumeRequest request;
+  request.set_name(arguments.name);
+  return client.call_idempotent(rpc::kFindSalvageSources, request);
+}
+
+}  // namespace
+
+absl::StatusOr<SalvageResult> run_salvage(PlacementClient& client,
+                                          const SalvageArguments& arguments) {
+  REMORA_ASSIGN_OR_RETURN(const auto sources, find_sources(client, arguments));
+
+  REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
+  HostReplicaReader reader(access->get_loop(), access->get_network(), sources);
+  REMORA_ASSIGN_OR_RETURN(auto survey, arguments.reads_lost_writes
+                                           ? survey_lost_writes(reader, sources)
+                                           : survey_sources(reader, sources));
+  if (!arguments.snapshot_name.empty()) {
+    REMORA_ASSIGN_OR_RETURN(const auto snapshot, metadata::get_usable_snapshot(
+                                                     sources.record(), arguments.snapshot_name));
+    REMORA_RETURN_IF_ERROR(restrict_to_snapshot(reader, snapshot, survey));
+  }
+
+  Salvage salvage(*access, reader, survey);
+  if (arguments.is_dry_run) {
+    REMORA_RETURN_IF_ERROR(
+        salvage.copy_chunks([](uint64_t, std::string_view) { return absl::OkStatus(); }));
+  } else if (arguments.target_name.empty()) {
+    REMORA_RETURN_IF_ERROR(salvage.copy_to_file(arguments.output_path));
+  } else {
+    REMORA_RETURN_IF_ERROR(salvage.copy_to_volume(client, arguments));
+  }
+  // Without this, `volume delete --force` is refused and names the remedy. The copy is unaffected.
+  if (!arguments.is_dry_run && !arguments.reads_lost_writes && !survey.is_snapshot) {
+    proto::VolumeRecord record = sources.record();
+    record.set_committed_sequence(survey.end.value());
+    client.call_idempotent(rpc::kFinishSalvage, record).IgnoreError();
+  }
+  return salvage.get_result();
+}
+
+}  // namespace remora
