@@ -30,3 +30,7 @@ member again races with its deletion, and a listed member with a deletion marker
 **Fixed in 0.5.0:** the repair [reuses the replica](../replica-reuse.md).
 
 **More tests:** `test_late_tombstone_keeps_the_last_two_copies`.
+
+**A test that stopped testing.** The integration test froze etcd's file system and timed the removal with sleeps. The owner
+probes etcd before a removal, so the stall held the probe, no removal was sent, and the test skipped in every run. The
+scenario `LateRemovalKeepsTheLastTwoCopies` replaces it: it delays the removal's swap itself, and asserts when it applies.

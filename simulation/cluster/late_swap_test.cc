@@ -24,6 +24,30 @@ class LateSwapTest : public IdleClusterFixture {
     client.get_options() = {.timeout = 200ms, .lost_request_probability = 1};
   }
 
+  // Returns once `sender` has sent it.
+  void delay_next_swap(Host& sender, Duration delay) {
+    SimulatedKeyValueStore& client = sender.get_key_values();
+    client.delay_next_put(get_record_key(), delay);
+    ASSERT_TRUE(cluster->run_until([&] { return !client.has_pending_put_delay(); }, 4s));
+  }
+
+  // The owner's probe before a removal is a put that changes nothing. Returns before its reply.
+  void wait_for_etcd_probe() {
+    owner->get_key_values().get_options().latency = {10ms, 10ms};
+    for (Revision revision = 0; revision != get_record_revision();) {
+      ASSERT_NO_FATAL_FAILURE(delay_next_swap(*owner, 0s));
+      revision = get_record_revision();
+      ASSERT_TRUE(simulation->run_for(15ms));
+    }
+  }
+
+  std::string get_record_key() const {
+    return metadata::get_volume_key(VolumeId(volume->record.id()));
+  }
+  Revision get_record_revision() {
+    return cluster->environment.etcd.read(get_record_key()).revision;
+  }
+
   void wait_for_failure() {
     const Operator& client = simulation->get_operator();
     ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 35s));
@@ -122,6 +146,40 @@ TEST_P(LateSwapTest, PreparationSurvivesAnAbortWhoseSwapHasExpired) {
   ASSERT_TRUE(run_command(Command::kMigrate, *claimant));
   ASSERT_TRUE(simulation->run_for(1s));
   EXPECT_EQ(volume->record.epoch(), reserved_epoch);
+}
+
+// The members' reports justified the removal when it was sent, but two have failed when it applies.
+TEST_P(LateSwapTest, LateRemovalKeepsTheLastTwoCopies) {
+  Store& store = *first_peer->get_device().get_store();
+  const Sequence complete_through =
+      store.get_replicas().at(0)->get_coverage().get_complete_through();
+  ASSERT_GT(complete_through, Sequence());
+  simulation->get_operator().set_draining(first_peer->get_name(), true);
+  ASSERT_TRUE(
+      cluster->run_until([&] { return list_hosts(proto::ROLE_FULL).size() == kCopyCount; }, 60s));
+  ASSERT_NO_FATAL_FAILURE(wait_for_etcd_probe());
+  ASSERT_NO_FATAL_FAILURE(delay_next_swap(*owner, kDelayBeyondFailure));
+  owner->get_key_values().get_options() = {.timeout = 200ms, .lost_request_probability = 1};
+  stop_placement();  // A repair would make the replica redundant again.
+  for (Host* host : list_hosts(proto::ROLE_FULL)) {
+    if (host != first_peer) host->get_process().crash();
+  }
+  ASSERT_TRUE(simulation->run_for(kDelayBeyondFailure - 1s));
+  ASSERT_EQ(get_role(*first_peer), proto::ROLE_FULL);
+  ASSERT_TRUE(simulation->run_for(2s));
+  ASSERT_EQ(get_role(*first_peer), proto::ROLE_UNSPECIFIED);
+
+  const auto has_lost_copy = [&] {
+    const std::vector<Replica*> replicas = store.get_replicas();
+    return replicas.empty() ||
+           replicas[0]->get_coverage().get_complete_through() < complete_through;
+  };
+  if (cluster->run_until(has_lost_copy, 120s))
+    return cluster->environment.report_violation("one of the last two copies deleted");
+  owner->get_key_values().get_options() = {};
+  start_placement();
+  check_recovery_after_healing();
+  EXPECT_TRUE(cluster->run_until([&] { return store.get_replicas().empty(); }, 120s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, LateSwapTest, ::testing::Range<uint64_t>(1, 4));

@@ -1,16 +1,13 @@
 """Replicas that a host keeps although their volume no longer uses them."""
 
 import time
-from contextlib import ExitStack, suppress
 
 import pytest
 
-from tests.integration.test_device_isolation import freeze_file_system
-from tests.integration.test_devices import run_or_skip
 from tests.integration.test_partial_recovery import list_member_hosts
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
-from tests.support.cluster import MIB, CommandError
-from tests.support.guest import Guest, create_filled_guest, run_tool
+from tests.support.cluster import MIB
+from tests.support.guest import Guest, create_filled_guest
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -18,62 +15,9 @@ from tests.support.waiting import wait_until
 REPORT_VALIDITY_S = 2
 
 
-def is_cluster_healthy(cluster):
-    with suppress(CommandError):
-        return cluster.run("status")["health"] == "ok"
-    return False
-
-
 def is_removed_replica_kept(cluster, host):
     return ("its removed replica stays" in cluster.run_as_text("status")
             or "reusing removed replica" in cluster.read_log(host))
-
-
-@pytest.fixture
-def etcd_mount_point(cluster, firewall, tmp_path):
-    """Moves etcd's data directory to a dedicated ext4 file system."""
-    mount_point, image_path = cluster.get_data_directory("etcd"), tmp_path / "etcd.image"
-    cluster.kill("etcd")
-    run_or_skip("mkfs.ext4", "-q", "-d", mount_point, image_path, "400M")
-    run_or_skip("mount", "--options", "loop", image_path, mount_point)
-    try:
-        mount_point.chmod(0o700)
-        cluster.restart("etcd")
-        wait_until(lambda: is_cluster_healthy(cluster), description="health ok")
-        yield mount_point
-    finally:
-        run_tool("umount", "--lazy", mount_point)
-        image_path.unlink()
-
-
-@pytest.mark.cluster(nodes=7, copy_rate="2MiB")
-def test_removal_that_etcd_applies_late_keeps_the_last_two_copies(cluster, firewall,
-                                                                  etcd_mount_point, tmp_path):
-    guest = create_filled_guest(cluster, 8 * MIB)
-    volume = guest.volume
-    drained_host, other_host = volume.get_remote_hosts()
-    destination_host = volume.get_hosts_without_copy()[0]
-    volume.prepare_migration(destination_host)
-    wait_until(lambda: len(list_member_hosts(volume, "full")) == 4, description="four full copies")
-    # No command reports a pending removal, so its phases are timed.
-    with ExitStack() as disk_stall:
-        with firewall.block_links([("host0", "etcd")]):
-            cluster.run(f"host drain {drained_host}")
-            time.sleep(REPORT_VALIDITY_S / 2)
-            disk_stall.enter_context(freeze_file_system(etcd_mount_point))
-        time.sleep(REPORT_VALIDITY_S)
-        cluster.kill(other_host, destination_host)
-        time.sleep(REPORT_VALIDITY_S)
-    # On a slow machine, the removal may expire before it reaches etcd.
-    if drained_host in list_member_hosts(volume, "full"):
-        pytest.skip("etcd did not apply the removal")
-    wait_until(lambda: is_removed_replica_kept(cluster, drained_host))
-    kill_hosts(cluster, *set(cluster.get_host_names())
-               - {drained_host, other_host, destination_host})
-    run_incomplete_salvage(volume, f"--output {tmp_path}/db.raw")
-    assert (tmp_path / "db.raw").read_bytes() == guest.expected
-    cluster.restart(*set(cluster.get_host_names()) - {drained_host})
-    cluster.wait_until_empty(drained_host)
 
 
 @pytest.mark.parametrize("size_mib", [
