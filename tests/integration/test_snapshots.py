@@ -63,6 +63,19 @@ def test_relocated_copy_alone_serves_the_snapshots_of_a_resized_volume(cluster):
     check_snapshots(cluster, contents, host)
 
 
+def test_detach_from_an_unknown_host_is_refused_unless_it_has_the_attachment(cluster):
+    Volume(cluster, "db", MIB)
+    cluster.run("snapshot create db@first")
+    cluster.run("snapshot attach db@first --host host4")
+    with pytest.raises(CommandError, match="unknown host 'hots4'"):
+        cluster.run("snapshot detach db@first --host hots4")
+    cluster.kill("host4")
+    wait_until(lambda: not cluster.get_host("host4")["is_up"], description="host4 to be down")
+    cluster.run("host remove host4 --keep-credentials")
+    cluster.run("snapshot detach db@first --host host4")
+    cluster.run("snapshot delete db@first")
+
+
 def test_drain_finishes_after_an_attach_of_a_snapshot(cluster):
     guest = create_filled_guest(cluster, MIB)
     cluster.run("snapshot create db@first")

@@ -164,10 +164,14 @@ void SnapshotCommands::attach_snapshot(const proto::SnapshotRequest& request,
 
 void SnapshotCommands::detach_snapshot(const proto::SnapshotRequest& request,
                                        const CommandLimits& limits, EmptyCallback done) {
-  const auto remove_host = [request](proto::VolumeRecord& record) -> absl::Status {
+  // A host that has been removed is known for as long as the snapshot lists it.
+  const auto is_host_known = std::make_shared<bool>(context_.monitor.is_registered(request.host()));
+  const auto remove_host = [request, is_host_known](proto::VolumeRecord& record) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto snapshot,
                             metadata::get_snapshot(record, request.snapshot()));
     auto& hosts = *metadata::find_mutable_snapshot(record, snapshot.id())->mutable_attached_hosts();
+    *is_host_known |= std::ranges::count(hosts, request.host()) != 0;
+    if (!*is_host_known) return make_unknown_host_error(request.host());
     hosts.erase(std::remove(hosts.begin(), hosts.end(), request.host()), hosts.end());
     return absl::OkStatus();
   };
