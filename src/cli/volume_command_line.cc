@@ -13,6 +13,13 @@ absl::StatusOr<uint64_t> parse_iops(const std::string& text) {
   return absl::InvalidArgumentError("expected a whole number of at least 0, found '" + text + "'");
 }
 
+// In the request, zero selects the snapshot's size.
+absl::StatusOr<uint64_t> parse_clone_size(const std::string& text) {
+  absl::StatusOr<uint64_t> size_bytes = parse_size(text);
+  if (!size_bytes.ok() || *size_bytes != 0) return size_bytes;
+  return absl::InvalidArgumentError("expected at least the snapshot's size, found '" + text + "'");
+}
+
 absl::StatusOr<std::string> parse_name_prefix(const std::string& text) {
   return text.empty() ? text : parse_volume_name(text);
 }
@@ -219,7 +226,7 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
       ->required();
   add_parsed_option(clone, "NAME", "", volume.name, parse_volume_name, "The volume to create")
       ->required();
-  add_parsed_option(clone, "--size", "SIZE", volume.size_bytes, parse_size,
+  add_parsed_option(clone, "--size", "SIZE", volume.size_bytes, parse_clone_size,
                     "At least the snapshot's size, which is the default");
   for (CLI::App* command : {&create, &clone}) {
     commands.add_host_option(*command, "--host", "Place one copy on this host");

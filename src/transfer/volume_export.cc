@@ -30,6 +30,7 @@ struct VolumeExport {
   std::string snapshot_name;
   // That snapshot, or else a clone's parent.
   std::unique_ptr<backup::SnapshotImage> snapshot;
+  uint64_t snapshot_bytes = 0;  // Copied from `snapshot`.
   std::unique_ptr<PartialFile> file;
   std::unique_ptr<backup::ImageWriter> writer;
 };
@@ -131,8 +132,10 @@ absl::StatusOr<backup::ExportTarget> create_image(VolumeExport& entry) {
   }
   if (entry.snapshot && entry.base_chain.empty()) {
     REMORA_RETURN_IF_ERROR(entry.snapshot->read_blocks(
-        entry.snapshot->get_all_blocks(),
-        std::bind_front(&backup::ImageWriter::write_blocks, entry.writer.get())));
+        entry.snapshot->get_all_blocks(), [&](BlockIndex first_block, Bytes data) {
+          entry.snapshot_bytes += data.size();
+          return entry.writer->write_blocks(first_block, data);
+        }));
   }
   return backup::ExportTarget{
       .volume_name = entry.image.name,
@@ -247,6 +250,7 @@ absl::StatusOr<std::vector<ExportedImage>> export_images(
   std::vector<ExportedImage> exported;
   exported.reserve(exports.size());
   for (size_t index = 0; index < exports.size(); ++index) {
+    results[index].copied_bytes += exports[index].snapshot_bytes;
     exported.push_back({exports[index].image, exports[index].base_path,
                         results[index].point.size_bytes, results[index]});
   }

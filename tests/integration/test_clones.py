@@ -138,6 +138,21 @@ def test_long_chain_of_clones_flattens_itself(cluster):
     check_snapshots(cluster, {snapshot: content})
 
 
+def test_export_counts_the_bytes_of_a_snapshot_and_of_a_parent(cluster, tmp_path):
+    create_image(cluster)
+    cluster.run("volume clone image@v1 vm")
+    for source in ("image@v1", "vm"):
+        output = cluster.run(f"volume export {source} {tmp_path}/image.raw --overwrite")
+        assert output["copied_bytes"] == 8 * MIB + 2 * BLOCK_BYTES
+
+
+def test_clone_with_a_size_of_zero_is_refused(cluster):
+    Volume(cluster, "image", MIB)
+    cluster.run("snapshot create image@v1")
+    with pytest.raises(CommandError, match="at least the snapshot's size"):
+        cluster.run("volume clone image@v1 vm --size 0")
+
+
 def test_rollback_of_a_clone_restores_inherited_blocks(cluster):
     content = create_image(cluster)
     guest = attach_clone(cluster, "image@v1", content)
