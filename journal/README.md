@@ -63,6 +63,7 @@ these files name are language models.
 - [zones](zones.md): Letting all copies follow a VM that moves far away.
 - [maintenance-and-balance](maintenance-and-balance.md): Maintenance grants, patch plans, admission and balance.
 - [step-pacing](step-pacing.md): The latency of commands during many drains.
+- [placement-by-load](placement-by-load.md): Choosing stores by request rate too.
 - [space-allowance](space-allowance.md): A limit on overcommit, and who waits in a full store.
 - [overfull-cluster](overfull-cluster.md): A cluster that is fuller than the sizing rule allows.
 - [fleet-simulation](fleet-simulation.md): The first, accelerated fleet simulation.

@@ -19,3 +19,5 @@ daemon's descriptors, and its store then stayed failed.
 **Tests.** `tests/integration/test_resource_limits.py`, `FileDataDirectoryTest`.
 
 **More tests:** `test_http_clients_occupy_few_descriptors`, `test_store_outlasts_the_descriptor_limit`.
+
+**More tests:** `OpeningAtTheDescriptorLimitFailsWithARetriedCode`, `InspectionFailsAtTheDescriptorLimit`.

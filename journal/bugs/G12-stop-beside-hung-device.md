@@ -29,3 +29,5 @@ has left open, and the stop waits for that (`StopWaitsForTheClosingOfAnOpenStore
 
 **More tests:** `test_reload_serves_guests_if_a_device_hangs_after_the_probe`,
 `test_reload_serves_guests_if_a_store_hangs_while_it_is_out_of_service`, `test_reload_serves_guests_while_the_opening_of_a_store_blocks`.
+
+**More tests:** `CompletesAfterAnyStepAndKeepsTheData`.

@@ -50,3 +50,5 @@ is unknown. The attempt changes which members receive a write, and stays out. In
 **Cost.** One inspection of each member per attempt. While the owner refuses, an attempt runs every 1.6 s.
 
 **Tests.** `PartialRemovalTest` for the owner's rule, `FullStoreTest` for the whole path, and the planner's scenarios. `OvercommitTest` for the second cause.
+
+**More tests:** `full_store_test.cc`, `ProposesTheOtherIncompleteCopyAfterARefusal`, `membership_test.cc`.

@@ -14,3 +14,5 @@ nothing about its origin. It rejoins by itself. A full store whose label is from
 **Later.** Under an absent mount the label is unreadable too, so the first watermark omitted the store, and the host reported it as lost.
 In one of 50,000 seeds, a takeover then gave up the only copy of an acknowledged write: the second holder was wiped, and the third rolled back.
 The first watermark after a recovery now waits for the mount. Test: `FirstWatermarkAfterARecoveryWaitsForAnAbsentMount`.
+
+**More tests:** `StoreThatWasUnreadableDuringTheRecoveryRejoins`.

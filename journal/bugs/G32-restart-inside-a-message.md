@@ -13,3 +13,5 @@
 **Tests.** `test_nbd_*` in `tests/integration/test_restart_state.py`, and `SocketExporterTest.RestartContinuesAPartialMessage`.
 
 **More tests:** `test_nbd_handshake_continues`, `test_nbd_requests_before_a_disconnect_command_are_answered`.
+
+**More tests:** `RestartDiscardsTheRestOfAnInvalidNbdWrite`.

@@ -10,3 +10,5 @@
 - **Rejected:** replacing every owner whose takeover waits. That restarts the replacement delay which ends such a wait.
 - **Cost:** a needless takeover if the cause affects every host. The timeout doubles each time.
 - **Test:** `InternalOwnerTest`, `test_fence_uses_a_member_that_reaches_etcd`.
+
+**More tests:** `internal_owner_test.cc`.

@@ -23,3 +23,5 @@ then abandons its lease, and every other instance delays its claim by 10 s.
 - Letting a standby replace the key. Two instances would then hold a valid lease (W14).
 
 **Tests.** `LeaderPartitionTest`.
+
+**More tests:** `LeaderWithoutHostsYieldsToAStandby`.

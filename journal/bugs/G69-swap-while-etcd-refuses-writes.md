@@ -23,3 +23,5 @@ migrated every 5 s was not drained in 90 s; 0.4.0 drained it in 7 s.
 **Tests.** `FailedMemberIsNotExcludedWhileEtcdRefusesWrites` and `MemberCountsAgainIfEtcdIsDownOrRefusesWrites`.
 
 **Since 0.5.0.** The limit is part of the contract; see [witnesses](../witnesses.md#g69). With two spares, one more failure no longer delays writes.
+
+**More tests:** `VolumeServesWithoutTwoMembersAndEtcd`, `QuorumSurvivesAnotherFailureIfEtcdFailsBetweenProbeAndSwap`.

@@ -19,3 +19,6 @@ of closed connections ([G34](G34-closed-connections-exhaust-limit.md)), which on
 **Rejected.** Cancelling a closed connection's reads would remove the limit, but needs a request's identity in three more layers.
 
 **Tests.** Those marked G88 in each frontend's `server_test.cc`.
+
+**More tests:** `ClosedConnectionsWithReadsDelayNoMutation`, `ClosedConnectionsWithReadsDelayNoPartOfAWrite`,
+`HaltedQueueCompletesTheRecoveredWritesThatBlockReads`.

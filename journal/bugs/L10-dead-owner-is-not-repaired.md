@@ -18,3 +18,5 @@ That would miss a member that was partitioned and never restarted, because only 
 **Tests.** `DeadOwnerTest`, and `ConditionsTest.DestinationThatStopsBeforeRecordingTheHandoverIsTheOwner`. The simulator
 had hidden the bug, because its operator forced an attach as soon as the faults ended. For half of the volumes on lost
 hosts it now waits for three complete copies first.
+
+**More tests:** `dead_owner_test.cc`.

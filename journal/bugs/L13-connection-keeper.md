@@ -40,3 +40,5 @@ kill the keeper with the daemon. Both remaining cases are expected failures in `
 `test_memory_is_correct_if_the_source_daemon_is_stopped`, `test_guest_is_intact_if_both_daemons_are_down_at_the_end`,
 `test_stale_guest_is_refused_while_the_destination_daemon_is_down`,
 `test_memory_is_correct_if_a_supervised_daemon_is_killed_with_its_keeper`, `test_control_message_crashes.py`.
+
+**More tests:** `ResetGuestIsRefusedAfterARestartOfTheDestination`, `StopLogsAUsedRingWhoseServerWasKilledBeforeLoggingIt`.

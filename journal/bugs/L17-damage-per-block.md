@@ -26,3 +26,5 @@ second asked for every lost block at each heartbeat, which a simulator scenario 
 
 **Tests.** `FillTest.CombinesSourcesThatAreDamagedInAdjacentBlocks`, `FillTest.BlockWithoutAnIntactCopyStaysDamagedAndItsNeighboursAreCopied`,
 `test_read_combines_members_that_are_damaged_in_different_blocks`.
+
+**More tests:** `slice_reader_test.cc`, `BlockWithoutAnIntactCopyIsNotRequestedAtEveryHeartbeat`.

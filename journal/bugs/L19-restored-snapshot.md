@@ -44,3 +44,5 @@ operator skips the grant there.
 each change of etcd's term: the loss of a rack with etcd's leader would stop all repair, and history 2 would still pass.
 
 **Since 0.5.0.** [Witnesses](../witnesses.md) close the remaining case. With fewer than five members, that costs the reads after two failures.
+
+**More tests:** `FencedOwnerServesNothingAfterAnUnnoticedRollback`.

@@ -25,3 +25,5 @@ shows that faults cause no false refusal.
 
 **More tests:** `test_base_from_another_history_is_refused_once_its_sequences_are_reused`,
 `test_export_fails_if_the_cluster_is_rolled_back_between_its_passes`.
+
+**More tests:** `base_comparison_test.cc`.

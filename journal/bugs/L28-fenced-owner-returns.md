@@ -22,3 +22,5 @@ even be read, and that is far more common than a loss of etcd.
 
 **Remains, by reading.** An exclusion that only unseen members have stored lets a takeover seal fewer members than the
 rebuild assumes.
+
+**More tests:** `AttachmentIsUnprovenIfTheAbsentMembersSufficeForATakeover`.

@@ -48,3 +48,5 @@ destination was restored over that source's later writes. The record now also ha
 `test_saved_domain_is_restored_after_a_metadata_recovery`, `test_fenced_domain_is_not_restored_over_newer_data`,
 `test_saved_domain_is_not_restored_on_a_recreated_volume`, `test_saved_destination_is_not_restored_after_its_source_has_written_again`,
 `test_saved_domain_is_restored_until_another_instance_has_written`, `test_saved_domain_is_restored_with_its_exported_volumes`.
+
+**More tests:** `RemovalsOfMetadataChangeNothingElse`, `ReleaseWithoutAWriteKeepsTheLastWriter`, `TakeoverRecordsTheLastWriter`.

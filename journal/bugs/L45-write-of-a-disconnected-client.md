@@ -24,3 +24,5 @@ delayed reply, so the time counts from the request.
 **Tests.** `test_disconnected_destination.py`, `FailedHandoverTest.RequestForTheReleaseExpiresWithItsCall`.
 
 The remainder is part of the contract: see the [review of the limits](../contract-limits.md).
+
+**More tests:** `LateReplyToThePreparationDoesNotExpireTheRelease`.

@@ -15,3 +15,5 @@ ctime has changed, and once a second. With timestamps of whole seconds, a deleti
 **Rejected.** inotify: a user has 128 instances by default, and the check must not depend on getting one.
 
 **Tests.** `DeletedMapFileTest`, `test_store_with_a_deleted_map_acknowledges_no_write`.
+
+**More tests:** `DeletionOfObsoleteTablesOrOfTheReserveIsNoFailure`.

@@ -15,3 +15,6 @@ replica that is ahead of every listed one get a tombstone, which protects it fro
 **Cost.** None beyond that of L7.
 
 **Tests.** `test_outdated_detached_record_does_not_outrank_the_current_one`, and the L5 cases of `PartialRebuildTest`.
+
+**More tests:** `UnprovenRecordDeletesNothingAndKeepsItsRank`, `DetachedRecordKeepsItsOpenedEpoch`,
+`ReplicaAheadOfEveryMemberGetsNoTombstone`.

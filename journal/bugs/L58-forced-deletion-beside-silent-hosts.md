@@ -17,3 +17,5 @@ A later [review of the limits](../contract-limits.md) refuted this limit, and de
 
 **More tests:** `test_unproven_volume_is_kept_while_its_hosts_are_silent`, `test_salvage_permits_no_deletion_of_later_writes`,
 `test_salvage_permits_no_deletion_of_a_write_whose_commit_no_member_knows`.
+
+**More tests:** `SalvagePermitsNoDeletionOfAWriteWithoutACommitPoint`.

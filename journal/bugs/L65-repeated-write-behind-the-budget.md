@@ -36,3 +36,5 @@ about 2,048 recovered requests at most. Reads wait for a recovered write after a
 **Later.** A crash no longer causes this with vhost-user, and an NBD resend is a stated limit: see [the shared connection state](../vhost-user-connection-state.md).
 
 **More tests:** `test_reload_repeats_a_write_ahead_of_those_that_exhaust_the_budget`, `test_reload_repeats_a_write_behind_unread_replies`.
+
+**More tests:** `RestartRepeatsWritesAheadOfAnotherQueuesBacklog`, `RecoveredWritesBlockReadsUntilTheyCompleteOrTheirConnectionCloses`.

@@ -45,3 +45,6 @@ The remainder is fixed in 0.5.0 by [the proof by members](../proof-by-members.md
 **Since 0.5.0.** [Witnesses](../witnesses.md) replace the host counts, and close the remaining case: one of three members proves nothing.
 
 **More tests:** `test_unproven_volume_waits_for_the_absent_hosts`.
+
+**More tests:** `NewMembersCountOnlyOnceThreeWitnessesKnowOfThem`, `DetachDoesNotSucceedForLackOfAnAttachment`,
+`RecordDoesNotPassForTheResultOfAnEarlierSwap`.

@@ -9,3 +9,5 @@
 In 0.5.0 the witnesses refuse an outdated record in that interval: see [the proof by members](../proof-by-members.md).
 
 A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.
+
+**More tests:** `RefusesARolledBackEtcdBeforeTheFreezeIsWritten`.

@@ -27,3 +27,5 @@ it, waits for an operator.
 **Tests.** `test_store_identity.py`, `ClusterIdentityTest`.
 
 **More tests:** `test_store_of_another_cluster_is_refused_unchanged`, `test_foreign_store_without_a_cluster_id_is_kept`.
+
+**More tests:** `NoClusterIdIsCreatedInAnEmptiedEtcd`, `StoreOfAnotherClusterIsRefusedAlthoughEtcdIsEmpty`.

@@ -16,3 +16,5 @@ The limit would have to end at the preparation, which may last for hours. The ex
 **Tests.** Those marked P1 in `server_test.cc` and `throttled_device_test.cc`.
 
 **Later.** Under libvirt, the limit no longer delays the pause of an NBD disk: see [the design](../one-writing-instance.md).
+
+**More tests:** `OnlyAStopExpeditesRequestsAndTheirLaterParts`, `ExpeditedRequestsPassAtOnceAndDelayLaterOnes`.

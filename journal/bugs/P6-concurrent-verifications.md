@@ -7,3 +7,5 @@
   that a hung host does not stop the others.
 - **Cost:** more than two concurrent verifications are no longer faster in total.
 - **Test:** `ConcurrentVerificationTest`.
+
+**More tests:** `ReadsInFlightAreBoundedAndAHungReadFreesItsSlot`.

@@ -11,3 +11,5 @@
 - **Tests:** `SlowMemberGetsASpareInAClusterOfThreeDomains`, and the planner's scenarios.
 
 **Since 0.5.0.** Two [standing spares](../witnesses.md#spares) have replaced this fix.
+
+**More tests:** `SlowMemberDelaysNoWriteInAClusterOfThreeDomains`.

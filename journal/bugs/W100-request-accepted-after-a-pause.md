@@ -7,3 +7,5 @@
 - **Limit:** a partition that delivers the request and withholds the close defeats that.
 
 **Closed** by [command tokens and client deadlines](../command-tokens.md).
+
+**More tests:** `MaintenanceDoesNotChangeAfterTheReply`.

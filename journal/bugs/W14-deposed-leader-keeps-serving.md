@@ -9,3 +9,5 @@
 - **Cost:** one more poll before a switchover without a lease. Hosts of version 0.4.0 do not repeat the revision, and a
   leader that reaches no host learns nothing; it reports them all as down.
 - **Test:** `DeposedLeaderTest`.
+
+**More tests:** `deposed_leader_test.cc`.

@@ -9,3 +9,5 @@
   receives no guest.
 - **Cost:** after a failed command they wait for up to 4.5 s.
 - **Test:** `MaintenanceTest.MigrationInFlightBlocksAGrantAndARemoval` and `RetiringHostReceivesNoGuest`.
+
+**More tests:** `AttachBlocksAGrantUntilItsDeadlineEvenAfterItsCallHasFailed`.

@@ -29,3 +29,5 @@ replica. A recovery that lacks the confirming hosts can still undo the change.
 **Tests.** `test_changes_before_recovery.py`, `PowerLossAfterACommandDoesNotUndoIt`, and each simulated recovery that has all stores.
 
 **More tests:** `test_command_fails_while_only_etcd_has_its_change`, `test_recovery_keeps_an_acknowledged_change`.
+
+**More tests:** `DeletionMarkersDoNotDeleteAnUnprovenVolume`.

@@ -12,3 +12,5 @@ connected to the other sources by a common cluster, store or volume id. That als
 **Cost.** A backup of an earlier release is refused once none of its stores and volumes exists.
 
 **Tests.** `test_recovery_refuses_the_sources_of_another_cluster`, `ClusterIdentityTest`.
+
+**More tests:** `BackupMustShareTheClusterIdOrAVolume`.

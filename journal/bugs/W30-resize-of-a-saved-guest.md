@@ -14,3 +14,5 @@ differs, the daemon announces a size that is one sector too small, and then the 
 **Tests.** Those marked W30 in `server_test.cc` and `tests/qemu/test_vhost_user_disk.py`.
 
 **More tests:** `test_guest_sees_a_resize_when_it_resumes_in_another_process`.
+
+**More tests:** `ChangesTheSizeTwiceOnlyForAGuestThatMissedAResizeInAnotherClient`.

@@ -17,3 +17,5 @@ Cost: the totals of `status` shrink while a host is down. Tests: `test_status_pa
 **More tests:** `test_rate_is_shown_only_while_the_owner_reports_it`, `test_space_of_a_host_that_is_down_is_unknown`,
 `test_names_frozen_metadata_and_shows_rates_after_the_recovery`, `test_dates_search_and_title_are_not_misleading`,
 `test_names_a_dead_owner_after_the_repair`.
+
+**More tests:** `DrainWithOnlyABlockedVolumeHasNoEstimate`.

@@ -15,3 +15,5 @@ second name until all renames are durable. A failure restores them. It no longer
 set. The other files of both sets are then `remora-partial-*`.
 
 **Tests.** `test_export_publishes_all_images_or_none` and `PartialFileTest`.
+
+**More tests:** `ConcurrentPublicationsLeaveTheFilesOfOne`.

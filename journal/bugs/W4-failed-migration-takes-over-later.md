@@ -14,3 +14,5 @@ partition. Such a request has no deadline, so a source whose guest has resumed n
 has a guest then takes over.
 
 **Tests.** `FailedHandoverTest`.
+
+**More tests:** `FailedMigrationLeavesTheVolumeWithTheSource`, `DestinationWhoseGuestHasExitedDoesNotTakeOver`.

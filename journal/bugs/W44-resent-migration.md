@@ -30,3 +30,6 @@ Tests: `LeaderPartitionTest.*ReportsAnUnknownOutcome` and `RequestIsNotResentIfT
 **Expected failure.** `test_previous_client_does_not_resend_a_command_after_a_lost_reply` uses a client of 0.4.0. No test covers a leader of 0.4.0.
 
 **Since [wire format 3](../wire-format-3.md),** no program of 0.4.0 joins a cluster, and the tests that ran one are deleted.
+
+**More tests:** `CommandWhoseTransactionLosesItsReplyReportsAnUnknownOutcome`,
+`MigrationWhoseDestinationAndRereadFailReportsAnUnknownOutcome`.

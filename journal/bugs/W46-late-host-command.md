@@ -8,3 +8,5 @@
   command's deadline. A command writes even an unchanged value.
 - **Cost:** one more read for a drain, two for a removal, and a write for a repeated `host maintenance`.
 - **Test:** `LateHostCommandTest`, which delays each etcd request in turn.
+
+**More tests:** `late_host_command_test.cc`.

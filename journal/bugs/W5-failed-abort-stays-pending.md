@@ -10,3 +10,5 @@ a refused renewal left it in the record.
 owner's takeover already drops a recorded abort, so the deadline need not be stored.
 
 **Tests.** `FailedHandoverTest.FailedAbort*`, `ResumedGuestTest.RefusedRenewalEndsTheAbort`.
+
+**More tests:** `FailedAbortLeavesTheVolumeWithTheDestination`, `FailedAbortEndsOnceTheDestinationHasWritten`.

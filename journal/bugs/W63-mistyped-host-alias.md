@@ -14,3 +14,5 @@ Case and brackets are ignored.
 endpoint stays in use. So must an unused alias, if etcd or placement also runs on a machine that is no host.
 
 **Tests.** `HostAliasTest`, `ConfigTest.ValidatesHostAliases`.
+
+**More tests:** `RefusesAPlacementHostWhoseEtcdAliasMatchesNoEndpoint`.

@@ -15,3 +15,5 @@ the coverage that shows its version to be current. Waiting until it is empty wou
 A later [review of the limits](../contract-limits.md) refuted this limit, and describes the fix.
 
 **More tests:** `test_read_uses_the_only_intact_copy_on_a_connected_spare`.
+
+**More tests:** `ReadOfADamagedBlockRejectsAnOlderVersionOnASpare`.

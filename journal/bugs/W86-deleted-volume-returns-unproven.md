@@ -15,3 +15,5 @@
 - **Tests:** `test_backup_of_an_earlier_generation_restores_no_deleted_volume`, `DeletedVolumeRebuildTest`.
 
 In 0.5.0 a key counts like a marker: see [recorded deletions and generations](../recorded-deletions-and-generations.md).
+
+**More tests:** `DeletionKeyOutranksOnlyAnEarlierBackupOfItsVolume`.

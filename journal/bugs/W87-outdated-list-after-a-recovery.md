@@ -9,3 +9,5 @@
 - **Cost:** after a recovery, commands wait for the snapshots.
 - **Limit:** a leader that hears nothing from etcd during the whole recovery answers from its caches, as in any outage of etcd.
 - **Tests:** `GenerationChangeTest`, `test_volume_list_is_current_when_the_recovery_returns`.
+
+**More tests:** `generation_change_test.cc`.

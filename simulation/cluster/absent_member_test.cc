@@ -83,7 +83,6 @@ class AbsentMemberTest : public IdleClusterFixture {
   }
 };
 
-// L34.
 TEST_P(AbsentMemberTest, TakeoverWaitsForTwoMissingStoresAfterTheReplacementDelay) {
   StorageSnapshot snapshot = prepare_rollback(*owner);
   spare->get_process().crash();
@@ -193,7 +192,6 @@ TEST_P(AbsentMemberTest, MembersStayIntactAcrossRestartsWithoutAnOwner) {
   EXPECT_TRUE(write_block(*first_peer));
 }
 
-// W36.
 TEST_P(AbsentMemberTest, LossOfTheSpareDuringAMaintenanceIsRepaired) {
   ASSERT_NO_FATAL_FAILURE(stop_with_grant(*first_peer));
   ASSERT_TRUE(write_block(*owner));

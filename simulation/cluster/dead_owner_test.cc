@@ -1,4 +1,4 @@
-// L10: the volumes of a host that stays down are repaired, whatever their members' roles are.
+// The volumes of a host that stays down are repaired, whatever their members' roles are.
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {

@@ -236,7 +236,6 @@ TEST_P(DelayedCommandTest, PreparationThatEtcdRecordsAfterItsCommandHasFailedIsC
     cluster->environment.report_violation("failed command left its preparation");
 }
 
-// W90
 TEST_P(DelayedCommandTest, LimitIsNotResentOnceItsCommandHasFailed) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   const uint64_t iops = volume->record.limits().iops();
@@ -252,7 +251,6 @@ TEST_P(DelayedCommandTest, LimitIsNotResentOnceItsCommandHasFailed) {
   EXPECT_EQ(volume->record.limits().iops(), iops);
 }
 
-// W43
 TEST_P(DelayedCommandTest, FailedPreparationDoesNotCancelALaterOne) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   Operator& client = simulation->get_operator();
@@ -267,7 +265,6 @@ TEST_P(DelayedCommandTest, FailedPreparationDoesNotCancelALaterOne) {
   EXPECT_TRUE(volume->record.has_successor());
 }
 
-// W45
 TEST_P(DelayedCommandTest, ReleaseDoesNotBeginWithoutThreeMembers) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
   second_peer->get_process().crash();

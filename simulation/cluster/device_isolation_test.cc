@@ -98,7 +98,6 @@ TEST_P(DeviceIsolationTest, DiskHangsForAMinute) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
-// W29
 TEST_P(DeviceIsolationTest, ReadsAreLocalOnceAHungDeviceIsReplaced) {
   const uint64_t hung_store_id = list_local_members().at(0).store_id();
   device->get_disk().set_hung(true);

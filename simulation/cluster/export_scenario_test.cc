@@ -277,7 +277,7 @@ TEST_P(ExportScenarioTest, WaitsForTheMigrationOfTheLastVolume) {
   EXPECT_TRUE(client->results->ok()) << client->results->status();
 }
 
-// L22: the tap of a fenced owner does not prove that its volume has no newer write.
+// The tap of a fenced owner does not prove that its volume has no newer write.
 TEST_P(ExportScenarioTest, DoesNotStopOnTheTapOfAFencedOwner) {
   ASSERT_NO_FATAL_FAILURE(start_two_volumes());
   migrate_volume(*volumes[0], 1);  // Prevents the stop until this volume is detached.

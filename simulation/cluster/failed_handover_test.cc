@@ -49,7 +49,7 @@ class FailedHandoverTest : public IdleClusterFixture {
   Host* destination = nullptr;
 };
 
-// W4. The request for the release is still on its way when the partition ends.
+// The request for the release is still on its way when the partition ends.
 TEST_P(FailedHandoverTest, FailedMigrationLeavesTheVolumeWithTheSource) {
   isolate_destination();
   ASSERT_FALSE(finish_command(Command::kMigrate).ok());
@@ -67,7 +67,6 @@ TEST_P(FailedHandoverTest, RepeatedMigrationTakesOverFromASilentSource) {
   EXPECT_EQ(finish_command(Command::kMigrate), absl::OkStatus());
 }
 
-// W4
 TEST_P(FailedHandoverTest, DestinationWhoseGuestHasExitedDoesNotTakeOver) {
   isolate_destination();
   cluster->find_guest(*volume)->schedule_event(GuestEvent::kPaused);
@@ -82,7 +81,7 @@ TEST_P(FailedHandoverTest, DestinationWhoseGuestHasExitedDoesNotTakeOver) {
   EXPECT_TRUE(write_block(*owner));
 }
 
-// L45. An NBD source cannot tell that its guest has resumed.
+// An NBD source cannot tell that its guest has resumed.
 TEST_P(FailedHandoverTest, RequestForTheReleaseExpiresWithItsCall) {
   isolate_destination();
   send_destination_event(GuestEvent::kStarted);
@@ -93,7 +92,6 @@ TEST_P(FailedHandoverTest, RequestForTheReleaseExpiresWithItsCall) {
   EXPECT_TRUE(write_block(*owner));
 }
 
-// L45
 TEST_P(FailedHandoverTest, LateReplyToThePreparationDoesNotExpireTheRelease) {
   ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
   ASSERT_TRUE(simulation->run_for(20s));
@@ -110,7 +108,6 @@ TEST_P(FailedHandoverTest, LateReplyToThePreparationDoesNotExpireTheRelease) {
   EXPECT_TRUE(write_block(*destination));
 }
 
-// G55
 TEST_P(FailedHandoverTest, ReleaseThatOutlastsARenewalIsRefused) {
   stop_placement();
   for (Host* host : {first_peer, second_peer, spare, second_spare}) host->get_process().crash();
@@ -125,7 +122,6 @@ TEST_P(FailedHandoverTest, ReleaseThatOutlastsARenewalIsRefused) {
   EXPECT_TRUE(write_block(*owner));
 }
 
-// W5
 TEST_P(FailedHandoverTest, FailedAbortLeavesTheVolumeWithTheDestination) {
   ASSERT_NO_FATAL_FAILURE(fail_abort_after_switchover());
   ASSERT_TRUE(simulation->run_for(1s));
@@ -134,7 +130,6 @@ TEST_P(FailedHandoverTest, FailedAbortLeavesTheVolumeWithTheDestination) {
   EXPECT_EQ(&get_owner(), destination);
 }
 
-// W5
 TEST_P(FailedHandoverTest, FailedAbortEndsOnceTheDestinationHasWritten) {
   ASSERT_NO_FATAL_FAILURE(fail_abort_after_switchover());
   ASSERT_TRUE(write_block(*destination));
@@ -142,7 +137,6 @@ TEST_P(FailedHandoverTest, FailedAbortEndsOnceTheDestinationHasWritten) {
   EXPECT_FALSE(volume->record.has_successor());
 }
 
-// W1
 TEST_P(FailedHandoverTest, AbortDuringTheDestinationsTakeoverFailsIfThatWrites) {
   owner->get_process().pause();
   send_destination_event(GuestEvent::kStarted);

@@ -1,4 +1,4 @@
-// G2: a volume that has outgrown two of its stores frees one of them.
+// A volume that has outgrown two of its stores frees one of them.
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {

@@ -1,4 +1,4 @@
-// G39: a repair finishes although the placement service's first choice of a host cannot do it.
+// A repair finishes although the placement service's first choice of a host cannot do it.
 #include "metadata/volume_records.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
 

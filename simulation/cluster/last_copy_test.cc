@@ -33,7 +33,6 @@ class LastCopyTest : public IdleClusterFixture {
   }
 };
 
-// W67.
 TEST_P(LastCopyTest, ReadOfADamagedBlockRejectsAnOlderVersionOnASpare) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   stop_placement();  // It would promote the spare.
@@ -56,7 +55,6 @@ TEST_P(LastCopyTest, ReadOfADamagedBlockRejectsAnOlderVersionOnASpare) {
   EXPECT_TRUE(cluster->run_until([&] { return cluster->find_guest(*volume)->is_idle(); }, 30s));
 }
 
-// L59.
 TEST_P(LastCopyTest, SalvagePermitsNoDeletionOfAWriteWithoutACommitPoint) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
   const std::string placement_name = cluster->placements.at(0)->get_process().get_name();

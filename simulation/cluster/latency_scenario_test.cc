@@ -129,7 +129,6 @@ TEST_P(LatencyScenarioTest, StatisticsNameTwoSlowMembersUntilTheyRecover) {
   }
 }
 
-// P7.
 TEST_P(LatencyScenarioTest, SlowMemberDelaysNoWriteInAClusterOfThreeDomains) {
   ASSERT_NO_FATAL_FAILURE(start_idle_volumes({}, 6, /*hosts_per_domain=*/2));
   SimulatedDisk& slow_disk = get_disk(*list_hosts(proto::ROLE_FULL).at(0));

@@ -261,7 +261,7 @@ TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
   check_recovery_after_healing();
 }
 
-// L7: otherwise a recovery that surveys every member of the earlier record would trust it.
+// Otherwise a recovery that surveys every member of the earlier record would trust it.
 TEST_P(MetadataLossTest, NewMembersCountOnlyOnceThreeWitnessesKnowOfThem) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
   partition_hosts({owner}, {first_peer, second_peer, spare, second_spare});
@@ -341,7 +341,6 @@ TEST_P(MetadataLossTest, OwnerThatMissesTheNewGenerationCommitsNothing) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
-// G45.
 TEST_P(MetadataLossTest, GuestThatMissedTheDeletionOfItsVolumeFailsAfterTheRecovery) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   owner->get_process().pause();
@@ -359,7 +358,6 @@ TEST_P(MetadataLossTest, GuestThatMissedTheDeletionOfItsVolumeFailsAfterTheRecov
       [&] { return cluster->environment.counters["guest: failed request"] > 0; }, 30s));
 }
 
-// N7.
 TEST_P(MetadataLossTest, RecoveryFinishesWithoutAHostThatFailsDuringTheSeal) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   simulation->get_metadata_loss().start_recovery();
@@ -371,7 +369,6 @@ TEST_P(MetadataLossTest, RecoveryFinishesWithoutAHostThatFailsDuringTheSeal) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
-// N7.
 TEST_P(MetadataLossTest, RecoveryOutlastsAnOutageOfEtcdAfterItsSeal) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   simulation->get_metadata_loss().start_recovery();
@@ -473,7 +470,7 @@ TEST_P(MetadataLossTest, StoreThatTheRecoveryHasNotSeenIsReadmitted) {
   EXPECT_EQ(device.get_store()->get_watermark().store_id, store_id);
 }
 
-// W22, W23. VolumeMonitor checks each recovery.
+// VolumeMonitor checks each recovery.
 TEST_P(MetadataLossTest, PowerLossAfterACommandDoesNotUndoIt) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   for (const Command command : {Command::kResize, Command::kLimit, Command::kDetach,
@@ -486,7 +483,7 @@ TEST_P(MetadataLossTest, PowerLossAfterACommandDoesNotUndoIt) {
   }
 }
 
-// W80: the hosts confirm the rebuilt record, whose revision is higher but which lacks the resize.
+// The hosts confirm the rebuilt record, whose revision is higher but which lacks the resize.
 TEST_P(MetadataLossTest, ResizeThatARecoveryHasUndoneFails) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   ASSERT_TRUE(run_command(Command::kDetach, *owner));
@@ -510,7 +507,7 @@ TEST_P(MetadataLossTest, ResizeThatARecoveryHasUndoneFails) {
   EXPECT_FALSE(administrator.get_last_status().ok());
 }
 
-// W81: the confirmation creates empty replicas, which are unconfirmed after a boot.
+// The confirmation creates empty replicas, which are unconfirmed after a boot.
 TEST_P(MetadataLossTest, ConfirmedChangeGivesANewVolumeNoEpoch) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   simulation->get_operator().create_volume();
@@ -524,7 +521,6 @@ TEST_P(MetadataLossTest, ConfirmedChangeGivesANewVolumeNoEpoch) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
-// W84.
 TEST_P(MetadataLossTest, ResizeOfADeletedVolumeAwaitsNoConfirmation) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   ASSERT_TRUE(run_command(Command::kDetach, *owner));
@@ -541,7 +537,7 @@ TEST_P(MetadataLossTest, ResizeOfADeletedVolumeAwaitsNoConfirmation) {
   EXPECT_TRUE(cluster->run_until([&] { return administrator.get_pending_count() == 0; }, 5s));
 }
 
-// G64: etcd applies an earlier process's publication after the host has registered a new address.
+// etcd applies an earlier process's publication after the host has registered a new address.
 TEST_P(MetadataLossTest, RecoveryIgnoresADelayedPublicationOfAnAddress) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   const std::string outdated_record =
@@ -556,7 +552,6 @@ TEST_P(MetadataLossTest, RecoveryIgnoresADelayedPublicationOfAnAddress) {
   EXPECT_EQ(cluster->environment.counters["command: recover failed"], 0);
 }
 
-// G21.
 TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryRejoins) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   const StoreId store_id = first_peer->get_device().get_store()->get_watermark().store_id;
@@ -574,7 +569,7 @@ TEST_P(MetadataLossTest, StoreThatWasUnreadableDuringTheRecoveryRejoins) {
   EXPECT_EQ(first_peer->get_device().get_store()->get_watermark().store_id, store_id);
 }
 
-// L28: the other members have stored the claim.
+// The other members have stored the claim.
 TEST_P(MetadataLossTest, FormerOwnerStaysFencedIfTheOnlyRecordOfATakeoverIsLost) {
   ASSERT_NO_FATAL_FAILURE(force_attach_that_one_host_stores());
   first_peer->lose_host();

@@ -88,7 +88,7 @@ TEST_P(OrphanScenarioTest, ReplicaOfAnUnknownVolumeIsKeptUntilTwoHostsHaveDelete
   check_recovery_after_healing();
 }
 
-// L46: a recovery that omits a volume leaves neither its record nor its tombstones.
+// A recovery that omits a volume leaves neither its record nor its tombstones.
 TEST_P(OrphanScenarioTest, RemovedReplicaIsKeptIfEtcdLacksTheRecordAndTheTombstone) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   ASSERT_NO_FATAL_FAILURE(remove_first_peer());
@@ -105,7 +105,7 @@ TEST_P(OrphanScenarioTest, RemovedReplicaIsKeptIfEtcdLacksTheRecordAndTheTombsto
   EXPECT_TRUE(wait_for_collection());
 }
 
-// L68: a watch event of a restored etcd, without the key in the current generation.
+// A watch event of a restored etcd, without the key in the current generation.
 TEST_P(OrphanScenarioTest, ReplayedTombstoneDeletesNothingAfterARecovery) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   restore_backup({});
@@ -123,7 +123,7 @@ TEST_P(OrphanScenarioTest, ReplayedTombstoneDeletesNothingAfterARecovery) {
   EXPECT_TRUE(store.get_deleted_replicas().empty());
 }
 
-// L68: the daemon has cached the tombstone, because no open store had the replica.
+// The daemon has cached the tombstone, because no open store had the replica.
 TEST_P(OrphanScenarioTest, TombstoneThatARecoveryHasDroppedDeletesNothingFromAReturningStore) {
   ASSERT_NO_FATAL_FAILURE(start_cluster(4, [](Parameters& parameters) {
     remove_random_delays(parameters);

@@ -103,7 +103,6 @@ TEST_P(OwnerChangeTest, DeputyDoesNotFenceAnOwnerThatOnlyPlacementCannotReach) {
   EXPECT_EQ(volume->record.epoch(), epoch);
 }
 
-// G5
 TEST_P(OwnerChangeTest, DeputyDoesNotFenceAnOwnerThatItsOwnHostCannotReach) {
   const uint64_t epoch = volume->record.epoch();
   NetworkFabric& fabric = cluster->environment.fabric;
@@ -116,7 +115,6 @@ TEST_P(OwnerChangeTest, DeputyDoesNotFenceAnOwnerThatItsOwnHostCannotReach) {
   EXPECT_EQ(volume->record.epoch(), epoch);
 }
 
-// P2
 TEST_P(OwnerChangeTest, SourceDoesNotFenceADirectSuccessorThatCannotReachEtcd) {
   Host& source = get_owner();
   const Host& destination = migrate_without_etcd();

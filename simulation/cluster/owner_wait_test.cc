@@ -14,7 +14,6 @@ class OwnerWaitTest : public IdleClusterFixture {
   }
 };
 
-// G7
 TEST_P(OwnerWaitTest, TakeoverReadsTheTailFromAnotherMemberThanASlowOne) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   for (Host* host : {first_peer, second_peer, spare})
@@ -31,7 +30,6 @@ TEST_P(OwnerWaitTest, TakeoverReadsTheTailFromAnotherMemberThanASlowOne) {
   disk.get_options() = {};
 }
 
-// L41
 TEST_P(OwnerWaitTest, RemovalThatHasWaitedForEtcdIsWithdrawn) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   Host& destination = *second_spare;
@@ -51,7 +49,6 @@ TEST_P(OwnerWaitTest, RemovalThatHasWaitedForEtcdIsWithdrawn) {
   EXPECT_TRUE(write_block(*owner));
 }
 
-// G58
 TEST_P(OwnerWaitTest, GuestSeesNoResizeThatItsOwnerHasNotSentToTheMembers) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
   owner->get_key_values().get_options() = {.lost_reply_probability = 0.3};
@@ -71,7 +68,6 @@ TEST_P(OwnerWaitTest, GuestSeesNoResizeThatItsOwnerHasNotSentToTheMembers) {
       [&] { return guest.get_size_bytes() == volume->record.size_bytes(); }, 30s));
 }
 
-// G27
 TEST_P(OwnerWaitTest, ReadThatWaitsForALeaseCompletesWhenEtcdReturns) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
   first_peer->get_process().crash();
@@ -82,7 +78,7 @@ TEST_P(OwnerWaitTest, ReadThatWaitsForALeaseCompletesWhenEtcdReturns) {
   EXPECT_TRUE(cluster->run_until([&] { return cluster->find_guest(*volume)->is_idle(); }, 10s));
 }
 
-// P3. The time is simulated.
+// The time is simulated.
 TEST_P(OwnerWaitTest, SwitchoverDuringARestartOfTheSourceWaitsForNoLease) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
@@ -93,7 +89,7 @@ TEST_P(OwnerWaitTest, SwitchoverDuringARestartOfTheSourceWaitsForNoLease) {
   EXPECT_TRUE(run_request(*first_peer, RequestKind::kWrite, 500ms));
 }
 
-// P11. The time is simulated.
+// The time is simulated.
 TEST_P(OwnerWaitTest, TakeoverDoesNotWaitForAnExcludedMember) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   get_fabric().isolate_process(first_peer->get_name());

@@ -17,7 +17,6 @@ TEST_P(ReconnectionTest, WriteWithoutASpareResumesSoonAfterAShortRestart) {
   check_recovery_after_healing();
 }
 
-// L63
 TEST_P(ReconnectionTest, MemberThatRestartsBetweenTwoHeartbeatsReceivesUncommittedRecordsAgain) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
   const auto has_tail = [&] {
@@ -35,7 +34,7 @@ TEST_P(ReconnectionTest, MemberThatRestartsBetweenTwoHeartbeatsReceivesUncommitt
   check_recovery_after_healing();
 }
 
-// G70: the probe of etcd does not count toward the timeout of a removal.
+// The probe of etcd does not count toward the timeout of a removal.
 TEST_P(ReconnectionTest, DrainFinishesWhileEtcdAnswersTheOwnerSlowly) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   owner->get_key_values().get_options().latency = {1100ms, 1100ms};

@@ -128,7 +128,6 @@ TEST_P(ResumedGuestTest, AbortCommandIgnoresAConnectedGuestOnTheDestination) {
   expect_resume_to_return_volume();
 }
 
-// W8
 TEST_P(ResumedGuestTest, VolumeReturnsAfterATakeover) {
   set_source_reachable(false);
   ASSERT_NO_FATAL_FAILURE(take_over_from_silent_source());
@@ -138,7 +137,6 @@ TEST_P(ResumedGuestTest, VolumeReturnsAfterATakeover) {
   expect_resume_to_return_volume();
 }
 
-// W8
 TEST_P(ResumedGuestTest, VolumeReturnsIfTheGuestResumesBeforeTheSourceLearnsOfTheTakeover) {
   set_source_reachable(false);
   ASSERT_NO_FATAL_FAILURE(take_over_from_silent_source());
@@ -148,7 +146,7 @@ TEST_P(ResumedGuestTest, VolumeReturnsIfTheGuestResumesBeforeTheSourceLearnsOfTh
   expect_resume_to_return_volume();
 }
 
-// L2. The release that returns the volume has the sequence of the write that the takeover dropped.
+// The release that returns the volume has the sequence of the write that the takeover dropped.
 TEST_P(ResumedGuestTest, WriteThatATakeoverDroppedRunsAgainAfterTheAbort) {
   set_source_reachable(false);
   ASSERT_FALSE(write_block(*owner));
@@ -161,7 +159,6 @@ TEST_P(ResumedGuestTest, WriteThatATakeoverDroppedRunsAgainAfterTheAbort) {
   EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 1s));
 }
 
-// L27
 TEST_P(ResumedGuestTest, SourceThatWasOnceADestinationDoesNotTakeOverFromAWriter) {
   ASSERT_TRUE(switch_over());
   owner = std::exchange(destination, first_peer);
@@ -170,7 +167,6 @@ TEST_P(ResumedGuestTest, SourceThatWasOnceADestinationDoesNotTakeOverFromAWriter
   EXPECT_EQ(&get_owner(), destination);
 }
 
-// W5
 TEST_P(ResumedGuestTest, RefusedRenewalEndsTheAbort) {
   ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
   ASSERT_TRUE(simulation->run_for(1s));

@@ -33,7 +33,6 @@ class StoreIdentityTest : public ScenarioFixture {
   Host* peer = nullptr;
 };
 
-// L20.
 TEST_P(StoreIdentityTest, LostStoreThatWasRolledBackIsReadmittedOnlyWithForce) {
   StorageSnapshot old_store = peer->get_device().take_snapshot();
   ASSERT_TRUE(simulation->run_for(25s));
@@ -44,7 +43,6 @@ TEST_P(StoreIdentityTest, LostStoreThatWasRolledBackIsReadmittedOnlyWithForce) {
   EXPECT_TRUE(absl::IsFailedPrecondition(run_store_command(rpc::kReadmitStore, false)));
 }
 
-// L29.
 TEST_P(StoreIdentityTest, DiscardThatHasFailedDoesNotRunLater) {
   crash_hosts();
   boot_from_snapshot(*peer, boot_from_snapshot(*peer, {}));
@@ -56,7 +54,6 @@ TEST_P(StoreIdentityTest, DiscardThatHasFailedDoesNotRunLater) {
   EXPECT_TRUE(peer->find_store_failure("last copy"));
 }
 
-// N15.
 TEST_P(StoreIdentityTest, StoreIsKeptIfTheOnlyOtherCopyIsOlder) {
   Host& other_peer = *list_hosts(proto::ROLE_FULL).at(1);
   StorageSnapshot older_store = peer->get_device().take_snapshot();
@@ -71,7 +68,6 @@ TEST_P(StoreIdentityTest, StoreIsKeptIfTheOnlyOtherCopyIsOlder) {
   EXPECT_TRUE(other_peer.find_store_failure("complete only through"));
 }
 
-// L31.
 TEST_P(StoreIdentityTest, StoreFromAnotherGenerationWithTheSameNumberFreezesTheMetadata) {
   KeyValueService& etcd = cluster->environment.etcd;
   const auto read_generation = [&] {

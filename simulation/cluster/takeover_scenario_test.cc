@@ -134,7 +134,7 @@ TEST_P(TakeoverScenarioTest, TwoRolledBackMembersDoNotOutvoteAnAbsentOne) {
   check_recovery_after_healing();
 }
 
-// G15. This is why three intact full members wait for a silent spare after a power loss.
+// This is why three intact full members wait for a silent spare after a power loss.
 TEST_P(TakeoverScenarioTest, ThreeRestartedMembersDoNotOutvoteAnAbsentSpare) {
   ASSERT_NO_FATAL_FAILURE(leave_last_write_only_on_absent_spare());
   ASSERT_TRUE(simulation->run_for(20s));

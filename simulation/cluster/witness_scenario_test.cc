@@ -79,7 +79,6 @@ class WitnessScenarioTest : public IdleClusterFixture {
   }
 };
 
-// L19.
 TEST_P(WitnessScenarioTest, FencedOwnerServesNothingAfterAnUnnoticedRollback) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
   ASSERT_TRUE(roll_back_forced_attach({first_peer, second_peer, spare}));
@@ -128,7 +127,7 @@ TEST_P(WitnessScenarioTest, FencedOwnerOfThreeMembersServesNothingAfterTwoStores
   expect_no_service(*owner);
 }
 
-// G89. Neither the removed witness nor the lost host stores the removal.
+// Neither the removed witness nor the lost host stores the removal.
 TEST_P(WitnessScenarioTest, HostLostAtTheRemovalOfAFourthWitnessIsReplaced) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   simulation->get_operator().set_draining(spare->get_name(), true);
@@ -211,7 +210,6 @@ TEST_P(WitnessScenarioTest, ExcludedWitnessesVoteForTheirOwnInclusion) {
   check_recovery_after_healing();
 }
 
-// G69.
 TEST_P(WitnessScenarioTest, VolumeServesWithoutTwoMembersAndEtcd) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   cluster->environment.etcd.set_available(false);

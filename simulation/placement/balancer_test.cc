@@ -113,7 +113,7 @@ TEST_F(BalancerTest, SpreadsReplicasOverStoresAndReplacesOnlyAFailedOnes) {
   expect_no_change();
 }
 
-// G6: the only hosts without a copy of "db" are 60% full, and it takes 35% of one.
+// The only hosts without a copy of "db" are 60% full, and it takes 35% of one.
 class EvictionTest : public ServiceFixture {
  protected:
   void start_cluster(uint64_t other_capacity_gib) {
@@ -172,7 +172,7 @@ TEST_F(EvictionTest, NothingMovesIfTheCopyWouldStillNotFit) {
   EXPECT_EQ(get_copied_bytes(), copied_bytes);
 }
 
-// G2: every store can hold its six thin copies when they are fully written, but not a seventh.
+// Every store can hold its six thin copies when they are fully written, but not a seventh.
 class OvercommitTest : public ServiceFixture {
  protected:
   static constexpr uint64_t kVolumeBytes = 15 * kGiB;

@@ -6,7 +6,7 @@ namespace {
 
 using ConcurrentVerificationTest = ServiceFixture;
 
-// P6. Reads of hosts that answer nothing all stay in flight.
+// Reads of hosts that answer nothing all stay in flight.
 TEST_F(ConcurrentVerificationTest, ReadsInFlightAreBoundedAndAHungReadFreesItsSlot) {
   add_hosts(3);
   constexpr int kVolumeCount = 30;

@@ -76,7 +76,6 @@ TEST_F(ConditionsTest, MemberThatTheOwnerCannotReachIsNoOnlineCopy) {
   EXPECT_EQ(get_status().volumes_at_risk(0).reason(), "host1 is unreachable from the owner, host0");
 }
 
-// W64.
 TEST_F(ConditionsTest, DamageOnEveryCopyIsNoCatchUp) {
   start_cluster();
   for (const std::string& host : list_hosts("db")) {
@@ -122,7 +121,6 @@ TEST_F(ConditionsTest, VolumeThatItsOwnerDoesNotReportIsUnknown) {
   EXPECT_THAT(list_conditions(), ElementsAre("volume_state_unknown db"));
 }
 
-// L10.
 TEST_F(ConditionsTest, DestinationThatStopsBeforeRecordingTheHandoverIsTheOwner) {
   start_cluster();
   ASSERT_TRUE(call_on_volume(rpc::kPrepareMigration, "db", "host4").ok());

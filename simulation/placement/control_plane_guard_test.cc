@@ -73,7 +73,7 @@ TEST_F(ControlPlaneGuardTest, KeepsTheLastPlacementInstance) {
   EXPECT_EQ(request_grant("host4"), "granted");
 }
 
-// W63. The only etcd member is on the machine of host1.
+// The only etcd member is on the machine of host1.
 class HostAliasTest : public GrantFixture {
  protected:
   void start_service(const std::string& etcd_endpoint,
@@ -103,7 +103,6 @@ TEST_F(HostAliasTest, RefusesOnlyTheHostWhoseAliasMatchesNoEndpoint) {
   EXPECT_EQ(request_grant("host3"), "granted");
 }
 
-// W63
 TEST_F(HostAliasTest, RefusesAPlacementHostWhoseEtcdAliasMatchesNoEndpoint) {
   start_service("etcd.test:2379",
                 {{"ectd.test", "host1"}, {"placement1", "host1"}, {"placement0", "host2"}});

@@ -1,4 +1,4 @@
-// W14: a leader that cannot reach etcd.
+// Tests of a leader that cannot reach etcd.
 #include "simulation/placement/service_fixture.h"
 
 namespace remora::placement {

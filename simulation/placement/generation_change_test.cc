@@ -1,4 +1,4 @@
-// W87: no command is answered from the caches of the previous generation.
+// No command is answered from the caches of the previous generation.
 #include "proto/recovery.pb.h"
 #include "simulation/placement/service_fixture.h"
 

@@ -1,4 +1,4 @@
-// W46: a host command that has failed does not undo a later one.
+// A host command that has failed does not undo a later one.
 #include "simulation/placement/service_fixture.h"
 
 namespace remora::placement {
@@ -73,7 +73,6 @@ TEST_P(LateHostCommandTest, RequestDoesNotUndoAnEnd) {
   EXPECT_EQ(get_host_status("host1").maintenance(), proto::MAINTENANCE_STATE_NONE);
 }
 
-// W100.
 TEST_P(LateHostCommandTest, MaintenanceDoesNotChangeAfterTheReply) {
   run_delayed_command(rpc::kStartMaintenance);
   const Revision revision = etcd.read(metadata::kMaintenanceKey).revision;

@@ -22,7 +22,7 @@ class LeaderPartitionTest : public ServiceFixture {
   int leader_change_count = 0;
 };
 
-// W44: kUnavailable would make the client record its request again.
+// kUnavailable would make the client record its request again.
 TEST_F(LeaderPartitionTest, RecordedMaintenanceRequestDoesNotFailAsUnavailable) {
   std::vector<std::string> remote_hosts = list_hosts("db");
   std::erase(remote_hosts, "host0");
@@ -35,7 +35,6 @@ TEST_F(LeaderPartitionTest, RecordedMaintenanceRequestDoesNotFailAsUnavailable) 
   EXPECT_FALSE(readiness->is_ready());
 }
 
-// W44
 TEST_F(LeaderPartitionTest, CommandWhoseTransactionLosesItsReplyReportsAnUnknownOutcome) {
   std::string trigger_prefix;
   etcd.add_observer([&](const std::vector<KeyValue>& changes) {
@@ -66,7 +65,7 @@ TEST_F(LeaderPartitionTest, CommandWhoseTransactionLosesItsReplyReportsAnUnknown
   expect_unknown_outcome(metadata::kCopyLimitsKey, rpc::kLimitCopies, proto::CopyLimits());
 }
 
-// W44: the leader cannot tell whether the destination has switched over.
+// The leader cannot tell whether the destination has switched over.
 TEST_F(LeaderPartitionTest, MigrationWhoseDestinationAndRereadFailReportsAnUnknownOutcome) {
   ASSERT_TRUE(call_on_volume(rpc::kPrepareMigration, "db", "host1").ok());
   get_store().set_reachable(false);
@@ -75,7 +74,6 @@ TEST_F(LeaderPartitionTest, MigrationWhoseDestinationAndRereadFailReportsAnUnkno
   EXPECT_TRUE(rpc::has_unknown_outcome(status)) << status;
 }
 
-// G61
 TEST_F(LeaderPartitionTest, LeaderWithoutHostsYieldsToAStandby) {
   start_instance("placement1");
   for (const auto& [name, host] : hosts) fabric.block_link("placement0", name);

@@ -229,7 +229,6 @@ TEST_F(MaintenanceTest, PlanFollowsASwitchoverThatIsNotRecordedYet) {
   EXPECT_THAT(call(rpc::kPlanMaintenance, request)->batches(0).moves(), IsEmpty());
 }
 
-// W34.
 TEST_F(MaintenanceTest, PlanFollowsADirectHandoverThatIsNotRecordedYet) {
   start_cluster();
   get_store().get_options().watch_lag = {1s, 1s};
@@ -239,7 +238,6 @@ TEST_F(MaintenanceTest, PlanFollowsADirectHandoverThatIsNotRecordedYet) {
   EXPECT_THAT(call(rpc::kPlanMaintenance, request)->batches(0).moves(), SizeIs(1));
 }
 
-// W16.
 TEST_F(MaintenanceTest, MigrationInFlightBlocksAGrantAndARemoval) {
   start_cluster();
   add_host("host5", "5");
@@ -259,7 +257,6 @@ TEST_F(MaintenanceTest, MigrationInFlightBlocksAGrantAndARemoval) {
   EXPECT_TRUE(call_on_host(rpc::kRemoveHost, "host5", true)->is_ready());
 }
 
-// W16.
 TEST_F(MaintenanceTest, AttachBlocksAGrantUntilItsDeadlineEvenAfterItsCallHasFailed) {
   start_cluster();
   ASSERT_TRUE(call_on_volume(rpc::kDetachVolume, "db").ok());
@@ -270,7 +267,6 @@ TEST_F(MaintenanceTest, AttachBlocksAGrantUntilItsDeadlineEvenAfterItsCallHasFai
   EXPECT_EQ(request_grant("host4"), "granted");
 }
 
-// W16.
 TEST_F(MaintenanceTest, RetiringHostReceivesNoGuest) {
   start_cluster();
   ASSERT_FALSE(call_on_host(rpc::kRemoveHost, "host1")->is_ready());

@@ -9,7 +9,6 @@ using ::testing::Property;
 
 using OutdatedStatusTest = ServiceFixture;
 
-// N45.
 TEST_F(OutdatedStatusTest, ConditionsStayCurrentWhilePlanningIsPaused) {
   add_hosts(20);
   add_guest("db", "host0");
@@ -23,7 +22,6 @@ TEST_F(OutdatedStatusTest, ConditionsStayCurrentWhilePlanningIsPaused) {
   EXPECT_EQ(status.health(), proto::HEALTH_CRITICAL);
 }
 
-// W33.
 TEST_F(OutdatedStatusTest, DrainWithOnlyABlockedVolumeHasNoEstimate) {
   add_hosts(5);
   add_guest("db", "host0", 10 * kMiB);
@@ -44,7 +42,6 @@ TEST_F(OutdatedStatusTest, DrainWithOnlyABlockedVolumeHasNoEstimate) {
   EXPECT_FALSE(progress.has_remaining_seconds());
 }
 
-// W15.
 TEST_F(OutdatedStatusTest, GrantIsUnsafeWhileTheOwnerCannotReachTheSpare) {
   add_hosts(4);
   add_guest("db", "host0");

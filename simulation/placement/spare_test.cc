@@ -8,7 +8,6 @@ using ::testing::ElementsAre;
 
 using SpareTest = ServiceFixture;
 
-// P9.
 TEST_F(SpareTest, OfflineSpareGetsASubstituteBeforeTheReplacementDelay) {
   add_hosts(6);
   add_guest("db", "host0");
@@ -20,7 +19,6 @@ TEST_F(SpareTest, OfflineSpareGetsASubstituteBeforeTheReplacementDelay) {
   EXPECT_THAT(list_hosts("db", proto::ROLE_SPARE), ElementsAre("host4", "host5"));
 }
 
-// W61.
 TEST_F(SpareTest, FullSpareOfADetachedVolumeBlocksAGrant) {
   add_hosts(4);
   ASSERT_TRUE(create_volume("db", "host0").ok());
@@ -42,7 +40,7 @@ TEST_F(SpareTest, FullSpareOfADetachedVolumeBlocksAGrant) {
   expect_no_change();
 }
 
-// P17. Each fault doubles the period for which the volume avoids the host.
+// Each fault doubles the period for which the volume avoids the host.
 TEST_F(SpareTest, SpareReturnsWithinAMinuteAfterRepeatedLinkFaults) {
   add_hosts(4);
   add_guest("db", "host0");
@@ -56,7 +54,6 @@ TEST_F(SpareTest, SpareReturnsWithinAMinuteAfterRepeatedLinkFaults) {
   }
 }
 
-// W36.
 TEST_F(SpareTest, OfflineSpareDegradesAVolumeInMaintenance) {
   add_hosts(6);
   add_guest("db", "host0");

@@ -1,4 +1,4 @@
-// L26: a base must have the volume's content in each block that the overlay would omit.
+// A base must have the volume's content in each block that the overlay would omit.
 #include "backup/base_comparison.h"
 
 #include <gtest/gtest.h>

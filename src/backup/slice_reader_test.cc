@@ -1,4 +1,4 @@
-// L17: one damaged block fails a member's whole slice.
+// One damaged block fails a member's whole slice.
 #include "backup/slice_reader.h"
 
 #include <gmock/gmock.h>

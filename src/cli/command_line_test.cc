@@ -56,7 +56,6 @@ TEST(CommandLineTest, VolumeMayHaveTheNameOfACommand) {
   }
 }
 
-// W78
 TEST(CommandLineTest, EmptyPathDoesNotSelectTheDefault) {
   for (const char* option : {"--backup", "--config", "--cluster"}) {
     const std::array arguments{"remora", "metadata", "recover", option, ""};

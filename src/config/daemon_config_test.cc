@@ -68,7 +68,6 @@ log_level = "debug")");
   EXPECT_EQ(config->daemon.log_level, "debug");
 }
 
-// G75
 TEST_F(ConfigTest, RaisesCopyRatesWithoutAUnit) {
   for (const auto& [configured_max, expected_min, expected_max] :
        {std::tuple{2 * kGiB, kMiB, 2 * kGiB}, std::tuple{2 * kKiB, kMiB, kMiB},
@@ -181,7 +180,6 @@ TEST_F(ConfigTest, NamesAFileThatCannotBeRead) {
   EXPECT_THAT(load_client_config(get_path()).status().ToString(), HasSubstr("Is a directory"));
 }
 
-// W63
 TEST_F(ConfigTest, ValidatesHostAliases) {
   const auto load_aliases = [this](const std::string& entries) {
     const std::string node_text = kNodeConfig;

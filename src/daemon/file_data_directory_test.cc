@@ -79,7 +79,7 @@ TEST_F(FileDataDirectoryTest, ReadsTheLabelOfTheLastReleaseAndItsOwn) {
   EXPECT_EQ(read_label(*directory), label);
 }
 
-// A6. StoreSlot retries after kResourceExhausted.
+// StoreSlot retries after kResourceExhausted.
 TEST_F(FileDataDirectoryTest, OpeningAtTheDescriptorLimitFailsWithARetriedCode) {
   if (__has_feature(undefined_behavior_sanitizer)) GTEST_SKIP() << "the vptr check opens a pipe";
   constexpr int kSufficientFreeCount = 256;
@@ -94,7 +94,7 @@ TEST_F(FileDataDirectoryTest, OpeningAtTheDescriptorLimitFailsWithARetriedCode) 
   }
 }
 
-// A6. The state would lack the label, and the mount points of /etc/fstab.
+// The state would lack the label, and the mount points of /etc/fstab.
 TEST_F(FileDataDirectoryTest, InspectionFailsAtTheDescriptorLimit) {
   if (__has_feature(undefined_behavior_sanitizer)) GTEST_SKIP() << "the vptr check opens a pipe";
   const absl::Status status = run_with_descriptor_limit(
@@ -102,7 +102,7 @@ TEST_F(FileDataDirectoryTest, InspectionFailsAtTheDescriptorLimit) {
   EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
 }
 
-// G12. The daemon serves its guests until try_stop() succeeds.
+// The daemon serves its guests until try_stop() succeeds.
 TEST_F(FileDataDirectoryTest, StopWaitsForTheRequestsOfAnOpeningStore) {
   const DeviceConfig device{parent.get_path("store"), 128 * kMiB, parent.get_path("fault")};
   std::ofstream(device.fault_path) << "hung";
@@ -126,7 +126,7 @@ TEST_F(FileDataDirectoryTest, StopWaitsForTheRequestsOfAnOpeningStore) {
   EXPECT_TRUE(run_until(*reactor, [&] { return directory->try_stop(); }));
 }
 
-// G12: the node does not close a store that is out of service.
+// The node does not close a store that is out of service.
 TEST_F(FileDataDirectoryTest, StopWaitsForTheClosingOfAnOpenStore) {
   const DeviceConfig device{parent.get_path("store"), 128 * kMiB, parent.get_path("fault")};
   StoreOptions options;

@@ -73,7 +73,6 @@ class FileDiskTest : public testing::TestWithParam<std::string> {
   int pending_count = 0;
 };
 
-// L32.
 TEST_P(FileDiskTest, NothingBecomesDurableInADeletedFile) {
   ASSERT_EQ(unlink(path.c_str()), 0);
   disk->write(0, make_block(1), Disk::Durability::kSynced, expect_result(IoError::kDeviceFailed));

@@ -95,7 +95,6 @@ class FakeMember final : public etcdserverpb::KV::Service, public etcdserverpb::
   FakeServer server;
 };
 
-// A2.
 TEST(EtcdProbeTest, WatchLeavesAMemberThatAppliesNoChanges) {
   const TestAuthority authority;
   const TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});

@@ -93,7 +93,7 @@ class EtcdStoreTest : public testing::Test {
   BlockingStore client{*reactor, cluster.get_endpoints(), files};
 };
 
-// G41. Call ids are consecutive, so they count the calls that the detector sends.
+// Call ids are consecutive, so they count the calls that the detector sends.
 TEST_F(EtcdStoreTest, ChecksALateReplyForARestoreInOneRoundTrip) {
   ASSERT_TRUE(client.put(metadata::kRaftIndexKey, "1").ok());
   EtcdClient etcd(*reactor, cluster.get_endpoints(), files);

@@ -8,7 +8,7 @@
 namespace remora {
 namespace {
 
-// L19. A baseline above etcd's Raft index is what a restored snapshot has.
+// A baseline above etcd's Raft index is what a restored snapshot has.
 class RestoredEtcdTest : public testing::Test {
  protected:
   void SetUp() override {

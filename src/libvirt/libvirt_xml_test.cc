@@ -72,7 +72,6 @@ TEST(LibvirtXmlTest, RejectsAUuidThatIsUnsafeAsAFileName) {
   }
 }
 
-// L37
 TEST(LibvirtXmlTest, RemovalsOfMetadataChangeNothingElse) {
   const auto make_xml = [](const std::string& metadata) {
     return fmt::format(

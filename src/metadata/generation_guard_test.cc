@@ -68,7 +68,6 @@ TEST_F(GenerationGuardTest, FreezesAGenerationWithTheKnownNumberAndAnotherId) {
   EXPECT_TRUE(read("a").ok());
 }
 
-// L19.
 TEST_F(GenerationGuardTest, FreezesARestoredEtcdWhoseRevisionShowsNothing) {
   put("a");
   etcd.set_restored(true);
@@ -76,7 +75,6 @@ TEST_F(GenerationGuardTest, FreezesARestoredEtcdWhoseRevisionShowsNothing) {
   EXPECT_TRUE(is_frozen());
 }
 
-// L72.
 TEST_F(GenerationGuardTest, RefusesARolledBackEtcdBeforeTheFreezeIsWritten) {
   const Revision revision = put("a", "old");
   const sim::KeyValueService::Backup backup = etcd.take_backup();

@@ -219,7 +219,7 @@ TEST_F(StoreSetTest, FormatLosesNoStoreThatAnAbsentMountMayHold) {
   EXPECT_THAT(list_defects(), ElementsAre(kMissing, kMissing));
 }
 
-// L9: a recovery would find two clusters.
+// A recovery would find two clusters.
 TEST_F(StoreSetTest, NoClusterIdIsCreatedInAnEmptiedEtcd) {
   stores->renew_label(second_id, [](const absl::Status&) {});
   etcd.restore_backup({});
@@ -227,7 +227,6 @@ TEST_F(StoreSetTest, NoClusterIdIsCreatedInAnEmptiedEtcd) {
   EXPECT_EQ(etcd.read(metadata::kClusterIdKey).revision, 0);
 }
 
-// L30.
 TEST_F(StoreSetTest, RefusedCopyIsLaterFoundRolledBack) {
   crash_host();
   replacement.path = "/copy";
@@ -238,7 +237,6 @@ TEST_F(StoreSetTest, RefusedCopyIsLaterFoundRolledBack) {
   EXPECT_THAT(list_defects(), ElementsAre(kRolledBack, kMissing));
 }
 
-// L18.
 TEST_F(StoreSetTest, LaterInstanceOfAStoreServesWithOrWithoutAWatermark) {
   crash_host();
   replacement.path = "/copy";
@@ -252,7 +250,6 @@ TEST_F(StoreSetTest, LaterInstanceOfAStoreServesWithOrWithoutAWatermark) {
   }
 }
 
-// G21.
 TEST_F(StoreSetTest, FirstWatermarkListsAStoreThatDoesNotOpen) {
   uint64_t generation = 0;
   for (const auto& failure :

@@ -57,7 +57,6 @@ TEST_F(ThrottledDeviceTest, PassesRequestsAtOnceWithoutLimits) {
   EXPECT_EQ(count_started(), 10000);
 }
 
-// P1
 TEST_F(ThrottledDeviceTest, ExpeditedRequestsPassAtOnceAndDelayLaterOnes) {
   set_limits(100, 0);
   submit_requests(200, kSectorBytes);

@@ -38,7 +38,6 @@ TEST_F(MountsTest, FindsAListedMountThatIsAbsent) {
   EXPECT_EQ(find_absent("link/store", "nvme0", "nvme1"), "nvme0");
 }
 
-// W62
 TEST_F(MountsTest, ResolvesSymbolicLinksInAListedMountPoint) {
   fs::create_directories(directory / "mnt/nvme0");
   fs::create_directory_symlink("mnt", directory / "srv");
@@ -49,7 +48,6 @@ TEST_F(MountsTest, ResolvesSymbolicLinksInAListedMountPoint) {
   EXPECT_EQ(find_absent("srv/nvme0/store", "srv/nvme0", "mnt/nvme0"), "");
 }
 
-// W62
 TEST_F(MountsTest, FollowsADanglingSymbolicLinkIntoAnAbsentMount) {
   fs::create_directory(directory / "nvme0");
   fs::create_directory_symlink("nvme0/store/", directory / "data");

@@ -28,7 +28,7 @@ void publish_content(const TemporaryDirectory& directory, bool is_reversed, std:
   EXPECT_EQ(PartialFile::publish_files(pointers), absl::OkStatus());
 }
 
-// W35: interleaved renames would leave the images of two instants.
+// Interleaved renames would leave the images of two instants.
 TEST(PartialFileTest, ConcurrentPublicationsLeaveTheFilesOfOne) {
   const TemporaryDirectory directory("/dev/shm");
   for (int round = 0; round < 100; ++round) {

@@ -178,7 +178,7 @@ TEST_F(SalvageTest, UsesTheTailOfAClosedEpochOnlyUpToItsEnd) {
   EXPECT_TRUE(survey.outdated_chunks.empty());
 }
 
-// L33: sequence 2 is the release, which the survivor does not report.
+// Sequence 2 is the release, which the survivor does not report.
 TEST_F(SalvageTest, AppliesTheTailOfAnUnrecordedSuccessor) {
   FakeReplica& replica = add_replica("a");
   replica.commit_writes({{1, 0, 'a'}});

@@ -31,7 +31,6 @@ proto::Inventory make_inventory(uint64_t cluster_id, uint64_t volume_id, uint64_
   return inventory;
 }
 
-// W21.
 TEST(ClusterIdentityTest, BackupMustShareTheClusterIdOrAVolume) {
   for (const uint64_t cluster_id : {0, 1}) {
     const Inventories inventories{{"a", make_inventory(cluster_id, 10, 100)}};
@@ -49,7 +48,6 @@ TEST(ClusterIdentityTest, VolumeThatOnlyAnEmptiedEtcdListsIdentifiesNoCluster) {
   EXPECT_FALSE(find_cluster_identity(etcd, make_backup(0, 11), inventories).ok());
 }
 
-// L9.
 TEST(ClusterIdentityTest, StoreOfAnotherClusterIsRefusedAlthoughEtcdIsEmpty) {
   const auto identity = find_cluster_identity(
       {}, {}, {{"a", make_inventory(1, 10, 100)}, {"b", make_inventory(2, 11, 101)}});

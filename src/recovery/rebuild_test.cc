@@ -243,7 +243,6 @@ class PartialRebuildTest : public RebuildTest {
   }
 };
 
-// L5.
 TEST_F(PartialRebuildTest, UnprovenRecordDeletesNothingAndKeepsItsRank) {
   add_replica(0, make_detached_record(10, {0, 1, 2}));
   add_replica(3, make_detached_record(5, {0, 1, 3}));
@@ -264,14 +263,13 @@ TEST_F(PartialRebuildTest, UnprovenRecordDeletesNothingAndKeepsItsRank) {
   EXPECT_FALSE(has_tombstone(1, 4));
 }
 
-// L5.
 TEST_F(PartialRebuildTest, DetachedRecordKeepsItsOpenedEpoch) {
   add_replicas(make_detached_record(10, {0, 1, 2}));
   rebuild();
   EXPECT_EQ(get_record(1).opened_epoch(), 1);
 }
 
-// L5: version 0.4.0 raised the opened epoch of an outdated record.
+// Version 0.4.0 raised the opened epoch of an outdated record.
 TEST_F(PartialRebuildTest, ReplicaAheadOfEveryMemberGetsNoTombstone) {
   add_replicas(make_detached_record(20, {0, 1, 2}));
   add_replica(3, make_record(1, 10, {2, 3, 4})).set_commit_point(6);
@@ -333,7 +331,6 @@ TEST_F(PartialRebuildTest, RecordWithoutWitnessesNeedsAllMembers) {
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
 }
 
-// W22.
 TEST_F(PartialRebuildTest, BackupWhoseStoresWereReplacedRevivesNoVolume) {
   proto::VersionedRecord copy = make_record(1, 10);
   for (proto::Member& member : *copy.mutable_record()->mutable_members()) member.set_store_id(99);
@@ -353,7 +350,6 @@ TEST_F(PartialRebuildTest, HostThatNobodyNamesMayHoldANewerRecord) {
   EXPECT_FALSE(metadata::is_data_proven(get_record(1)));
 }
 
-// W71.
 TEST_F(PartialRebuildTest, RepetitionKeepsTheHostsOfOmittedVolumesUntilTheyAreSurveyed) {
   const Inventories all_inventories = inventories;
   lose_hosts({2, 3, 4});
@@ -388,7 +384,6 @@ TEST_F(PartialRebuildTest, AttachmentOfAnUnknownVolumeEndsOnlyIfAllOfItsHostsAre
   EXPECT_TRUE(result.values.contains(key));
 }
 
-// W22.
 TEST_F(PartialRebuildTest, RestoredEtcdWhoseStoresWereReplacedKeepsOnlyUnattachedVolumes) {
   add_keys(etcd, make_record(1, 10));
   proto::VersionedRecord unattached = make_detached_record(11, {0, 1, 2});
@@ -438,7 +433,7 @@ TEST_F(PartialRebuildTest, AcceptanceAbandonsAThirdMemberOnlyIfItIsExcludedAndCo
   }
 }
 
-// L7: the claimant would skip the check of `missing_proof`.
+// The claimant would skip the check of `missing_proof`.
 TEST_F(PartialRebuildTest, RecordDoesNotPassForTheResultOfAnEarlierSwap) {
   proto::VersionedRecord copy = make_record(1, 10);
   copy.mutable_record()->set_swap_token(42);
@@ -459,7 +454,6 @@ TEST_F(PartialRebuildTest, AbsentHostKeepsItsWatermarkOnlyIfEtcdWasIntact) {
   EXPECT_TRUE(result.obsolete_keys.contains(metadata::get_watermark_key("host4")));
 }
 
-// L28.
 TEST_F(PartialRebuildTest, AttachmentIsUnprovenIfTheAbsentMembersSufficeForATakeover) {
   add_replicas(make_record(1, 10, {0, 1, 2, 3}));
   lose_hosts({2, 3});
@@ -467,7 +461,6 @@ TEST_F(PartialRebuildTest, AttachmentIsUnprovenIfTheAbsentMembersSufficeForATake
   EXPECT_TRUE(get_record(1).missing_proof().is_data_current());
 }
 
-// N6.
 TEST_F(PartialRebuildTest, VolumeThatMayHaveMovedToAbsentHostsIsNotReportedAsDeleted) {
   add_keys(backup, make_record(1, 10));
   for (const int index : {0, 1, 2}) {
@@ -479,7 +472,7 @@ TEST_F(PartialRebuildTest, VolumeThatMayHaveMovedToAbsentHostsIsNotReportedAsDel
   EXPECT_THAT(result.report.deleted_volumes(), ElementsAre());
 }
 
-// W22: the two markers may stem from removals, and the volume may live on the absent hosts.
+// The two markers may stem from removals, and the volume may live on the absent hosts.
 TEST_F(PartialRebuildTest, DeletionMarkersDoNotDeleteAnUnprovenVolume) {
   add_replica(0, make_record(1, 10, {0, 1, 2, 3}));
   for (const int index : {1, 2}) {
@@ -492,7 +485,7 @@ TEST_F(PartialRebuildTest, DeletionMarkersDoNotDeleteAnUnprovenVolume) {
   EXPECT_FALSE(has_tombstone(1, 0));
 }
 
-// L66: hosts 0 and 1 have deleted outdated members, and the absent hosts have current copies.
+// Hosts 0 and 1 have deleted outdated members, and the absent hosts have current copies.
 TEST_F(PartialRebuildTest, DeletionMarkersDoNotDeleteAVolumeWithThreePossibleCopies) {
   add_replica(2, make_detached_record(10, {0, 1, 2, 3, 4}));
   for (const int index : {0, 1}) {
@@ -504,7 +497,7 @@ TEST_F(PartialRebuildTest, DeletionMarkersDoNotDeleteAVolumeWithThreePossibleCop
   EXPECT_FALSE(has_tombstone(1, 2));
 }
 
-// L67: a recovery without the backup has restored the deleted volume.
+// A recovery without the backup has restored the deleted volume.
 TEST_F(PartialRebuildTest, RecordOfALaterGenerationSupersedesATombstone) {
   for (const int index : {0, 1, 2}) add_tombstone(backup, index, 15);
   const proto::VersionedRecord restored =
@@ -531,7 +524,7 @@ TEST_F(PartialRebuildTest, RecordOfALaterGenerationSupersedesATombstone) {
   EXPECT_TRUE(has_tombstone(1, 0));
 }
 
-// L67: its replica may have a record of a later generation.
+// Its replica may have a record of a later generation.
 TEST_F(PartialRebuildTest, AbsentHostGetsOnlyTheTombstonesOfAnIntactEtcd) {
   add_tombstone(backup, 3, 15);
   add_tombstone(etcd, 4, 20);
@@ -656,7 +649,6 @@ TEST_F(DeletedVolumeRebuildTest, VolumeMarkersDoNotDeleteAVolumeThatARecoveryHas
   EXPECT_EQ(count_rebuilt_volumes(), 1);
 }
 
-// W86.
 TEST_F(DeletedVolumeRebuildTest, DeletionKeyOutranksOnlyAnEarlierBackupOfItsVolume) {
   open_empty_generation();
   lose_hosts({0, 1, 2});
@@ -682,7 +674,7 @@ TEST_F(DeletedVolumeRebuildTest, DeletionKeyDeletesNoReplicaOfARestoredVolume) {
   EXPECT_TRUE(result.obsolete_keys.contains(deletion_key));
 }
 
-// W20: an unfinished recovery's keys have the low revisions of an empty etcd.
+// An unfinished recovery's keys have the low revisions of an empty etcd.
 TEST_F(PartialRebuildTest, RepetitionOfAnUnfinishedRecoveryKeepsTheNames) {
   add_replica(0, make_record(2, 10));
   add_replicas(make_detached_record(20, {1, 2, 3}));
@@ -693,7 +685,6 @@ TEST_F(PartialRebuildTest, RepetitionOfAnUnfinishedRecoveryKeepsTheNames) {
   EXPECT_EQ(get_record(2).name(), "db.0000000000000002");
 }
 
-// W22.
 TEST_F(RebuildTest, DeletionMarkerShowsThatABackupPredatesTheFirstAttachment) {
   proto::VersionedRecord unattached = make_record(1, 10);
   unattached.mutable_record()->clear_attachment();
@@ -704,7 +695,6 @@ TEST_F(RebuildTest, DeletionMarkerShowsThatABackupPredatesTheFirstAttachment) {
   EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));
 }
 
-// W22.
 TEST_F(RebuildTest, LaterDeletionInEtcdOutranksABackupWhoseStoresWereReplaced) {
   add_keys(backup, make_record(1, 10));
   for (auto& [host, inventory] : inventories) inventory.clear_store_ids();
@@ -713,7 +703,7 @@ TEST_F(RebuildTest, LaterDeletionInEtcdOutranksABackupWhoseStoresWereReplaced) {
   EXPECT_THAT(result.report.deleted_volumes(), ElementsAre("db"));
 }
 
-// W92: the volume was never attached, and the unfinished recovery had yet to write its record.
+// The volume was never attached, and the unfinished recovery had yet to write its record.
 TEST_F(RebuildTest, LastDeletionKeyOfAnUnfinishedRecoveryOutranksNoBackup) {
   proto::VersionedRecord unattached = make_record(1, 10);
   unattached.mutable_record()->clear_attachment();
@@ -727,7 +717,6 @@ TEST_F(RebuildTest, LastDeletionKeyOfAnUnfinishedRecoveryOutranksNoBackup) {
   EXPECT_EQ(result.report.volume_count(), 1);
 }
 
-// W24.
 TEST_F(RebuildTest, EndsRemovalsPausesAndGrantsUnlessEtcdWasIntact) {
   const auto add_key = [](Snapshot& snapshot, const std::string& key, const auto& message) {
     snapshot[key] = {key, metadata::encode_value(message), 5};

@@ -62,7 +62,6 @@ TEST_F(ChannelTest, TimeoutFailsOnlyThatCallAndIgnoresItsLateReply) {
   EXPECT_TRUE(results[1].status.ok());
 }
 
-// G3
 TEST_F(ChannelTest, HeartbeatTimesOutOnlyOnceTheQueueBeforeItHasStoppedAdvancing) {
   server->add_raw_handler(kHeartbeat, [this](Payload, Responder responder) {
     responders.push_back(std::move(responder));

@@ -121,7 +121,6 @@ TEST_F(ServerTest, PausesInputWhilePeerDoesNotRead) {
   EXPECT_EQ(peer.parse_frames().size(), kRequestCount);
 }
 
-// G13.
 TEST_F(ServerTest, MovesAConnectionOnlyAfterItsCallsAreAnswered) {
   Server destination;
   bool is_moved = false;

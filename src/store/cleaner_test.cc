@@ -73,7 +73,6 @@ TEST_F(CleanerTest, FootprintStaysBoundedUnderOverwrites) {
   expect_all_blocks_readable();
 }
 
-// L1
 TEST_F(SequentialCleanerTest, KeepsBlocksThatItCannotRead) {
   constexpr uint64_t kBlockCount = kCapacityBlocks / 8;
   disk.get_options().read_failure_probability = 0.2;

@@ -5,7 +5,6 @@ namespace {
 
 using CloseDuringOpeningTest = StoreFixture;
 
-// G12
 TEST_F(CloseDuringOpeningTest, CompletesAfterAnyStepAndKeepsTheData) {
   bool has_opened = false;
   for (uint64_t step_count = 0; !has_opened; ++step_count) {

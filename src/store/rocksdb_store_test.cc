@@ -128,7 +128,7 @@ TEST_F(RocksDbStoreTest, AppliesPatchesOfHistoryRows) {
   }
 }
 
-// L47. The parameter is a substring of the names of the files to delete.
+// The parameter is a substring of the names of the files to delete.
 class DeletedMapFileTest : public RocksDbStoreTest,
                            public testing::WithParamInterface<std::string> {
  protected:
@@ -163,7 +163,6 @@ TEST_P(DeletedMapFileTest, ReopenedIdleStoreIsCorrupt) {
 INSTANTIATE_TEST_SUITE_P(FileName, DeletedMapFileTest,
                          testing::Values("CURRENT", "MANIFEST", ".sst", "pages"));
 
-// L47
 TEST_F(RocksDbStoreTest, DeletionOfObsoleteTablesOrOfTheReserveIsNoFailure) {
   fs::path table_path;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory / "map")) {

@@ -41,7 +41,7 @@ TEST_F(BitRotTest, ScrubMarksBlockWithinOnePeriod) {
   expect_only_rotten_block_damaged();
 }
 
-// P13. The parameter is the time between two crashes; a segment's share of the period is 56 s.
+// The parameter is the time between two crashes; a segment's share of the period is 56 s.
 class CrashLoopTest : public BitRotTest, public testing::WithParamInterface<Duration> {};
 
 TEST_P(CrashLoopTest, ScrubMarksBlock) {
@@ -102,14 +102,13 @@ TEST_F(BitRotTest, UnreadableSectorIsDamage) {
   EXPECT_EQ(store->get_health(), absl::OkStatus());
 }
 
-// L1. A fill asks the last copy for such a block again and again.
+// A fill asks the last copy for such a block again and again.
 TEST_F(BitRotTest, OneUnreadableSectorLeavesTheStoreInService) {
   disk.get_options().read_failure_probability = 1;
   for (int count = 0; count < 100; ++count) ASSERT_EQ(read_block(0), IoError::kDamaged);
   EXPECT_EQ(store->get_health(), absl::OkStatus());
 }
 
-// W27
 TEST_F(BitRotTest, DamageMarkSurvivesACrashWithinTheCheckpointDelay) {
   ASSERT_EQ(read_block(kRottenBlock), IoError::kDamaged);
   scheduler.run_for(100ms);

@@ -222,7 +222,6 @@ TEST_F(SegmentPoolTest, SnapshotDeletionFreesSpaceInAFullFileSystem) {
   EXPECT_EQ(store->get_usage().live_bytes, versions.size() * kBlockBytes);
 }
 
-// G1
 TEST_F(SegmentPoolTest, FullFileSystemAcceptsTheAppendWindow) {
   file.free_block_count = 4000;
   scheduler.run_for(3s);
@@ -247,7 +246,6 @@ TEST_F(SegmentPoolTest, ReplicaLeavesTheAppendWindowsOfOthers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, IoError::kNone), "error");
 }
 
-// G9
 TEST_F(SegmentPoolTest, FullFileSystemIsCleaned) {
   file.free_block_count = 6000;
   const uint64_t block_count = write_until_refused();
@@ -257,14 +255,12 @@ TEST_F(SegmentPoolTest, FullFileSystemIsCleaned) {
   expect_resumed_store();
 }
 
-// G85
 TEST_F(SegmentPoolTest, FillOfAHoleGetsReservedSpace) {
   scheduler.run_for(5s);
   file.free_block_count = 0;
   EXPECT_EQ(fill(get_replica(), {BlockIndex(0), 1, Sequence(1), false}), IoError::kNone);
 }
 
-// G85
 TEST_F(SegmentPoolTest, BatchInAHoleGetsTheLastReservedSpace) {
   ASSERT_EQ(flush(get_replica()), IoError::kNone);  // Allocates the attestation block.
   restart_without_reserved_segments();
@@ -278,7 +274,6 @@ TEST_F(SegmentPoolTest, BatchInAHoleGetsTheLastReservedSpace) {
     ASSERT_EQ(write(0, 1, RecordKind::kZero), IoError::kNone);
 }
 
-// G81
 TEST_F(SegmentPoolTest, DeallocationWithoutSpaceOnlyPausesTheStore) {
   file.deallocation_needs_space = true;
   file.free_block_count = 6000;
@@ -290,7 +285,6 @@ TEST_F(SegmentPoolTest, DeallocationWithoutSpaceOnlyPausesTheStore) {
   expect_resumed_store();
 }
 
-// G24
 TEST_F(SegmentPoolTest, FullMapLeavesSegmentsToTheLog) {
   ASSERT_EQ(write(0, 8), IoError::kNone);
   scheduler.run_for(5s);
@@ -346,7 +340,7 @@ TEST_F(SegmentPoolTest, StoreWithAFullMapCloses) {
   close_store();
 }
 
-// G85. The reservation target is 7 segments, close to the 6 of a store with 8 MiB segments.
+// The reservation target is 7 segments, close to the 6 of a store with 8 MiB segments.
 class SmallPoolTest : public SegmentPoolTest {
  protected:
   SmallPoolTest() : SegmentPoolTest(79) {}
@@ -395,7 +389,6 @@ TEST_F(SmallPoolTest, CleaningResumesWithoutAReservedSegment) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_free_space), "has_free_space");
 }
 
-// G8
 class PreallocatedFileTest : public SegmentPoolTest {
  protected:
   static constexpr uint64_t kMaxLentBlocks =

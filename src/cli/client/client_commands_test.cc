@@ -148,7 +148,6 @@ TEST_F(ClientCommandsTest, DeletionIsNotResentAfterALostReply) {
   EXPECT_EQ(*call_count, 1);
 }
 
-// W44
 TEST_F(ClientCommandsTest, RequestIsNotResentIfTheLeaderReportsAnUnknownOutcome) {
   get_leader().add_handler(
       rpc::kSetHostDraining, [is_first = true](const auto&, rpc::Responder responder) mutable {

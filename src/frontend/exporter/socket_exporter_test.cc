@@ -112,7 +112,6 @@ class SocketExporterTest : public testing::Test {
   vhost::GuestRing& ring = guest.rings.back();
 };
 
-// L64
 class DelayedFirstWriteTest : public SocketExporterTest {
  protected:
   void SetUp() override {
@@ -217,7 +216,6 @@ TEST_F(SocketExporterTest, RestartDoesNotStartStoppedRings) {
   EXPECT_EQ(receive_guest_completion(), 0);
 }
 
-// G32.
 TEST_F(SocketExporterTest, RestartDiscardsTheRestOfAnInvalidNbdWrite) {
   connect_nbd();
   send_nbd_request(nbd::Command::kWrite, 0, 612, std::string(100, 'a'));
@@ -232,7 +230,6 @@ TEST_F(SocketExporterTest, RestartDiscardsTheRestOfAnInvalidNbdWrite) {
   EXPECT_EQ(receive_nbd_reply(512), std::string(512, '\0'));
 }
 
-// G32.
 TEST_F(SocketExporterTest, RestartContinuesAPartialMessage) {
   const auto socket = open_unix_connection(volume->get_addresses().vhost_user_socket).value();
   const vhost::MessageHeader header{vhost::RequestType::kSetFeatures,
@@ -278,7 +275,7 @@ TEST_F(SocketExporterTest, OrphanedNbdWriteDelaysVhostUserRequests) {
   EXPECT_EQ(device.contents[0], 'v');
 }
 
-// L3. The daemon finds the new request before it finds the close of the old connection.
+// The daemon finds the new request before it finds the close of the old connection.
 class ClosedConnectionTest : public SocketExporterTest {
  protected:
   ClosedConnectionTest() {

@@ -7,7 +7,6 @@
 namespace remora {
 namespace {
 
-// G11.
 TEST(SuspendedExportsTest, PassesMoreThanTheLimitOfAProtobufMessage) {
   constexpr size_t kExportCount = 33;
   const auto make_data = [](uint64_t value) {

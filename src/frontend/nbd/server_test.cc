@@ -38,7 +38,6 @@ void close_connections_with_reads(TestExport& server) {
   server.scheduler.run_until_idle();
 }
 
-// G34
 TEST(NbdServerTest, ClosedConnectionsWithReadsDelayANewOneAndDoNotCloseIt) {
   TestExport server;
   close_connections_with_reads(server);
@@ -50,7 +49,7 @@ TEST(NbdServerTest, ClosedConnectionsWithReadsDelayANewOneAndDoNotCloseIt) {
   EXPECT_EQ(client.receive_reply().error, ErrorCode::kNone);
 }
 
-// G88: the reads may wait for a repeated write, and that for the space that a discard frees.
+// The reads may wait for a repeated write, and that for the space that a discard frees.
 TEST(NbdServerTest, ClosedConnectionsWithReadsDelayNoMutation) {
   TestExport server;
   close_connections_with_reads(server);

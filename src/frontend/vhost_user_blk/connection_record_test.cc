@@ -165,7 +165,7 @@ class CrashScenario {
   const MutableBytes memory_ = client_.memory.bytes;
 };
 
-// L13. The parameter says whether a daemon or the keeper continues.
+// The parameter says whether a daemon or the keeper continues.
 class ConnectionCrashTest : public testing::TestWithParam<bool> {};
 
 TEST_P(ConnectionCrashTest, MigrationIsIntactAfterAKillAtEverySystemCall) {

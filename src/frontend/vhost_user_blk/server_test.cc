@@ -188,7 +188,7 @@ TEST_F(VhostServerTest, LimitsRequestsAndBytesInFlight) {
   EXPECT_EQ(take_completed_slots().size(), 20);
 }
 
-// L65: a takeover may have adopted them, so they must reach the device before it serves.
+// A takeover may have adopted them, so they must reach the device before it serves.
 TEST_F(VhostServerTest, RestartRepeatsWritesAheadOfAnotherQueuesBacklog) {
   constexpr uint16_t kRepeatedCount = 400;
   device.is_paused = true;
@@ -230,7 +230,6 @@ TEST_F(VhostLargeRequestTest, TransfersAnUnalignedScatteredRange) {
   EXPECT_TRUE(read_memory(kAddress, 100) + read_memory(kAddress + 200, kLengthBytes - 100) == data);
 }
 
-// L65
 TEST_F(VhostLargeRequestTest, RecoveredWritesBlockReadsUntilTheyCompleteOrTheirConnectionCloses) {
   device.is_paused = true;
   submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
@@ -252,7 +251,6 @@ TEST_F(VhostLargeRequestTest, RecoveredWritesBlockReadsUntilTheyCompleteOrTheirC
   device.resume();
 }
 
-// P18
 TEST_F(VhostLargeRequestTest, LimitsTheDiscardedBytesInFlight) {
   const ZeroRange range{0, 32 * kMiB / kSectorBytes};
   copy_bytes(view_struct(range), &client.memory.bytes[kDataAddress]);
@@ -266,7 +264,7 @@ TEST_F(VhostLargeRequestTest, LimitsTheDiscardedBytesInFlight) {
   EXPECT_EQ(take_completed_slots().size(), 200);
 }
 
-// G88: the reads may wait for that write.
+// The reads may wait for that write.
 TEST_F(VhostLargeRequestTest, ClosedConnectionsWithReadsDelayNoPartOfAWrite) {
   device.is_paused = true;
   submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
@@ -285,7 +283,6 @@ TEST_F(VhostLargeRequestTest, ClosedConnectionsWithReadsDelayNoPartOfAWrite) {
   EXPECT_EQ(device.request_count, request_count + 1);
 }
 
-// G88
 TEST_F(VhostServerTest, HaltedQueueCompletesTheRecoveredWritesThatBlockReads) {
   device.is_paused = true;
   for (uint16_t slot = 0; slot < 2; ++slot) submit_sector_write(slot, 'a');
@@ -314,7 +311,6 @@ TEST_F(VhostLargeRequestTest, BoundsWorkAndMemoryAndFinishesBeforeAStop) {
   EXPECT_EQ(device.request_count, 37);
 }
 
-// P1
 TEST_F(VhostLargeRequestTest, OnlyAStopExpeditesRequestsAndTheirLaterParts) {
   device.is_paused = true;
   submit_request(0, Command::kWrite, 0, {{kDataAddress, kLengthBytes}});
@@ -354,7 +350,6 @@ TEST_F(VhostLargeRequestTest, ReconnectionRepeatsAPartlySubmittedRequest) {
   EXPECT_EQ(device.contents.find_first_not_of('a'), kLengthBytes);
 }
 
-// L21
 TEST_F(VhostLargeRequestTest, RestartAndReconnectionRepeatNoCompletedPartOfAWrite) {
   constexpr size_t kOffsetBytes = 3 * kSectorBytes;
   for (const bool is_planned_restart : {true, false}) {
@@ -379,7 +374,6 @@ TEST_F(VhostLargeRequestTest, RestartAndReconnectionRepeatNoCompletedPartOfAWrit
   }
 }
 
-// L55
 class VhostCommittedBlocksTest : public VhostServerTest {
  protected:
   VhostCommittedBlocksTest() {
@@ -474,7 +468,6 @@ TEST_F(VhostServerTest, ReconnectionRepeatsExactlyTheUnfinishedRequestsAfterItsO
               ElementsAre(GuestEvent::kStarted, GuestEvent::kDisconnected, GuestEvent::kStarted));
 }
 
-// G34
 TEST_F(VhostServerTest, ClosedConnectionsWithReadsDelayANewOneAndDoNotCloseIt) {
   device.is_paused = true;
   submit_request(0, Command::kRead, 0, {{kDataAddress, 512}});
@@ -569,7 +562,6 @@ TEST_F(VhostMigrationTest, GuestThatWasResetWhileDisconnectedRunsOnlyOnItsSource
   EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused, GuestStart::kAccepted));
 }
 
-// W59
 TEST_F(VhostMigrationTest, GuestWhoseRingsOnlyTheKeeperHasStartedIsAccepted) {
   server.context.executes_requests = false;
   client.stop_rings();
@@ -582,7 +574,6 @@ TEST_F(VhostMigrationTest, GuestWhoseRingsOnlyTheKeeperHasStartedIsAccepted) {
   EXPECT_THAT(starts, ElementsAre(GuestStart::kAccepted));
 }
 
-// L13
 TEST_F(VhostMigrationTest, ResetGuestIsRefusedAfterARestartOfTheDestination) {
   client.disconnect();
   server.run_iterations();
@@ -591,7 +582,7 @@ TEST_F(VhostMigrationTest, ResetGuestIsRefusedAfterARestartOfTheDestination) {
   EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused));
 }
 
-// L13, G16. The parameter says whether the guest continues in another client.
+// The parameter says whether the guest continues in another client.
 class VhostKeeperStopTest : public VhostMigrationTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(VhostKeeperStopTest, ExactlyTheUnfinishedRequestsRunAfterward) {
@@ -633,7 +624,6 @@ TEST_P(VhostKeeperStopTest, ExactlyTheUnfinishedRequestsRunAfterward) {
 
 INSTANTIATE_TEST_SUITE_P(Clients, VhostKeeperStopTest, testing::Bool());
 
-// L13
 TEST_F(VhostMigrationTest, StopLogsAUsedRingWhoseServerWasKilledBeforeLoggingIt) {
   ASSERT_EQ(run_request(Command::kFlush, 0, {}), RequestStatus::kOk);
   client.send(TestClient::make_message(RequestType::kSetRingEnable, RingState{0, 0}));
@@ -734,7 +724,6 @@ TEST_F(VhostServerTest, AnnouncesGrowthOnceTheRingsRun) {
   EXPECT_EQ(run_request(Command::kRead, sector_count, {{kDataAddress, 512}}), RequestStatus::kOk);
 }
 
-// W30
 TEST_F(VhostServerTest, ChangesTheSizeTwiceOnlyForAGuestThatMissedAResizeInAnotherClient) {
   for (const uint64_t growth_bytes : {uint64_t{0}, kMiB}) {
     ASSERT_EQ(run_request(Command::kRead, 0, {{kDataAddress, 512}}), RequestStatus::kOk);

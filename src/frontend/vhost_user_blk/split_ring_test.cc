@@ -179,7 +179,6 @@ TEST_P(LostRecordTest, AcceptsAGuestThatAddedNoChainSinceItsReconnection) {
   EXPECT_TRUE(is_refused());
 }
 
-// L12
 TEST_P(LostRecordTest, RefusesAfterAChainFromBeforeTheReconnectionCompletedWhileLogging) {
   start_ring(GetParam());
   SplitRing source = start_ring(GetParam(), /*is_reconnection=*/true);
@@ -192,7 +191,7 @@ TEST_P(LostRecordTest, RefusesAfterAChainFromBeforeTheReconnectionCompletedWhile
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutEventIndexes, LostRecordTest, testing::Bool());
 
-// L11. SeaBIOS has other data in place of the event index.
+// SeaBIOS has other data in place of the event index.
 TEST_F(SplitRingTest, WritesNothingAfterTheUsedElementsWithoutEventIndexes) {
   const RingAddresses addresses = guest.get_addresses(0, RingAddresses::kFlagLog);
   const MutableBytes following_bytes = file.bytes.subspan(

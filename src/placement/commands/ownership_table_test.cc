@@ -64,7 +64,6 @@ TEST(OwnershipTableTest, DetachEndsOnlyTheNamedAttachmentAndNoRunningVm) {
   }
 }
 
-// W69
 TEST(OwnershipTableTest, RequestWithAnAttachmentIdAffectsNoOtherAttachment) {
   const auto record =
       parse_message("attachment {id: 1 host: 'a'} successor {attachment {id: 3 host: 'b'}}");
@@ -119,7 +118,6 @@ TEST(OwnershipTableTest, AttachRefusesANamesakeAndAnUnfinishedImport) {
   EXPECT_TRUE(check_request("transfer_id: 7 volume_id: 1").ok());
 }
 
-// L7.
 TEST(UnprovenRecordTest, DetachDoesNotSucceedForLackOfAnAttachment) {
   proto::VolumeRecord record;
   record.mutable_missing_proof()->add_awaited_hosts("host0");

@@ -167,7 +167,6 @@ TEST_F(MaintenancePlannerTest, CopiesInsteadOfExceedingTheGuestLimit) {
   RecordProperty("copied_volume_count", std::to_string(copy_bytes / kVolumeBytes));
 }
 
-// G44
 TEST_F(MaintenancePlannerTest, MovesNoTransfer) {
   add_fleet(40, 10, 2);
   MaintenancePlanner planner(views, {});
@@ -215,7 +214,6 @@ TEST_F(MaintenancePlannerTest, PlansOnlyTheGivenHostsInBatchesOfTheGivenSize) {
   EXPECT_EQ(batch_count, 2);
 }
 
-// G53
 TEST_F(MaintenancePlannerTest, LeavesDrainTargetsInThreeDomains) {
   add_fleet(12, 3, 0);
   proto::PlanMaintenanceRequest request;
@@ -242,7 +240,6 @@ TEST_F(MaintenancePlannerTest, DrainsOneOfFourDomainsAtATime) {
               ::testing::Each(::testing::SizeIs(2)));
 }
 
-// G54
 TEST_F(MaintenancePlannerTest, DefaultVolumeLimitAdmitsAVmWithManyDisks) {
   add_fleet(5, 5, 3);
   for (auto& [name, record] : records) {

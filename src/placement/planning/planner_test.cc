@@ -142,7 +142,6 @@ const std::vector<Scenario> kScenarios = {
     {"RemovesThirdSpare", "A B C D E F", "A B C D? E? F?", "A", "-F"},
     {"ReplacesSpareInUsedDomain", "A B C D=A E F", "A B C D? E?", "A", "?F"},
     {"RemovesSpareInUsedDomainFirst", "A B C D=A E F", "A B C D? E? F?", "A", "-D"},
-    // P7.
     {"ThreeDomainsHaveStandingSpares", "A B C D=A E=A F=B", "A B C D?", "A", "?F"},
     {"ThreeDomainsKeepTheirSpares", "A B C D=A E=B F=C", "A B C D? E?", "A", ""},
     {"DomainGetsNoThirdMember", "A B C D=A E=A", "A B C D?", "A", ""},
@@ -202,7 +201,6 @@ const std::vector<Scenario> kScenarios = {
     {"StallThatTheOwnerHasNotNoticed", "A B:down C:down D E", "A B:accepting C:accepting D?", "A", "?E"},
     {"StallNamesItsCauses", "A B:full C:down", "A B:unwritable C", "A", "", "", "B is full; C is down"},
     {"StallFreesAFourthCopyOnAFullStore", "A B:full C:full D", "A B:unwritable C:unwritable D", "A", "-B"},
-    // G2.
     {"ProposesAnIncompleteCopyOnAFullStore", "A B:full C:full D E:full", "A B:unwritable:behind C:unwritable:behind D E?", "A", "-B"},
     {"KeepsThreeFullMembersOnFullStores", "A B:full C:full D:full E:full", "A B:unwritable:behind C:unwritable:behind D? E?", "A", ""},
     {"KeepsIncompleteCopiesWhileARepairRuns", "A B:full C:full D E", "A B:unwritable:behind C:unwritable:behind D E+", "A", ""},
@@ -213,7 +211,6 @@ const std::vector<Scenario> kScenarios = {
     {"StallUsesAnyDomainAndTheReserve", "A B C:down D=A:full", "A B C", "A", "?D"},
     {"StallUsesDrainingHostLast", "A B:down C:down D:draining E:full", "A B C", "A", "?E ?D"},
     {"StallUsesGrantedHostAfterDrainingHost", "A B C:down D:granted E:draining", "A B C", "A", "?E"},
-    // G4.
     {"StallAvoidsAPartitionedDomain", "A B C D=B E=C", "A B:partitioned C", "A", "?E"},
     {"StallPrefersADomainThatTheOwnerReaches", "A B C D E F=C", "A B:partitioned C D?:partitioned", "A", "?F"},
     {"StallPrefersADrainingHostToAPartitionedDomain", "A B C D=B E=C:draining", "A B:partitioned C", "A", "?E"},
@@ -225,7 +222,6 @@ const std::vector<Scenario> kScenarios = {
     {"DrainPromotesSpare", "A B C:draining D E", "A B C D?", "A", "+D"},
     {"DrainKeepsLocalCopyOfGuest", "A:draining B C D E F", "A B C D? E?", "A", ""},
     {"DrainMovesCopyOfDetachedVolume", "A:draining B C D E", "A B C D?", "", "+D"},
-    // P8.
     {"AddsSpareInTheDomainOfASurplusCopyBeforeItsRemoval", "A:draining B C D E=A", "A B C D", "D", "?E"},
     {"DrainAddsSpareFirst", "A B C D:draining E", "A B C D?", "A", "?E"},
     {"DrainRemovesSpareWithoutReplacement", "A B C D:draining", "A B C D?", "A", "-D"},
@@ -266,7 +262,6 @@ const std::vector<Scenario> kScenarios = {
     {"RequestAddsSpareForOneThatIsDown", "A B C:requested D:down E", "A B C D?", "A", "?E"},
     {"MaintenanceKeepsItsSpare", "A B C:requested D=A", "A B C D?", "A", ""},
     {"MaintenanceKeepsAThirdMemberOfADomain", "A B C:requested D=A:granted E=A", "A B C D? E?", "A", ""},
-    // W36.
     {"LostSpareEndsTheWaitForAGrantedHost", "A B C:down:granted D:failed E", "A B C D? E?", "A", "+E"},
     {"SpareThatIsBrieflyDownStartsNoRepair", "A B C:down:granted D:down E", "A B C D? E?", "A", ""},
     {"GrantedHostReceivesNothing", "A B C:draining D:granted E", "A B C E?", "", "+E"},
@@ -333,7 +328,6 @@ TEST(PlannerTest, MovesOnlyAFarCopyAndKeepsThreeDomains) {
   EXPECT_EQ(move_copy(1, "E"), "");
 }
 
-// G2.
 TEST(PlannerTest, ProposesTheOtherIncompleteCopyAfterARefusal) {
   Inputs inputs({.hosts = "A B:full C:full D E:full",
                  .members = "A B:partitioned:behind C:partitioned:behind D E?",

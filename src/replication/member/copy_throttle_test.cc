@@ -68,13 +68,11 @@ TEST_F(CopyThrottleTest, UsesTheMaximumRateWithoutGuests) {
   EXPECT_NEAR(measure_steady_rate({}), kIdleRate, 10);
 }
 
-// P10
 TEST_F(CopyThrottleTest, YieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate) {
   copy_purpose = proto::FILL_PURPOSE_OTHER;
   EXPECT_LT(measure_steady_rate([](double rate) { return rate > 20 ? 100ms : 1ms; }), 25);
 }
 
-// P10
 TEST_F(CopyThrottleTest, RepairYieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate) {
   copy_purpose = proto::FILL_PURPOSE_REPAIR;
   const double repair_rate =
@@ -87,7 +85,6 @@ TEST_F(CopyThrottleTest, RepairKeepsAQuarterOfTheMinimumRateWhileGuestsHaveABack
   EXPECT_NEAR(measure_steady_rate([](double) { return Duration(100ms); }), 12.5, 3.5);
 }
 
-// P16
 TEST_F(CopyThrottleTest, KeepsTheQueueOfAnIdleDeviceShort) {
   // The device completes 64 MiB/s, and the fills keep 256 slices requested.
   constexpr Duration kSliceTime = 2ms;
@@ -104,7 +101,6 @@ TEST_F(CopyThrottleTest, KeepsTheQueueOfAnIdleDeviceShort) {
   EXPECT_LT(first_write_delay_ms, 25);
 }
 
-// P16
 TEST_F(CopyThrottleTest, KeepsTheQueueOfASharedDeviceShort) {
   constexpr int kStoreCount = 8;
   constexpr Duration kSliceTime = 2ms;

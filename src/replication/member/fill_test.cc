@@ -99,7 +99,6 @@ TEST_P(FillTest, CombinesSourcesThatAreDamagedInDifferentChunksOfASlice) {
   EXPECT_FALSE(sources[0]->get_damaged_blocks().empty());
 }
 
-// L17
 TEST_P(FillTest, CombinesSourcesThatAreDamagedInAdjacentBlocks) {
   for (size_t index = 0; index < sources.size(); ++index) {
     write_corrupt_block(*sources[index], BlockIndex(index));
@@ -112,7 +111,6 @@ TEST_P(FillTest, CombinesSourcesThatAreDamagedInAdjacentBlocks) {
   EXPECT_TRUE(target->get_damaged_blocks().empty());
 }
 
-// L17
 TEST_P(FillTest, BlockWithoutAnIntactCopyStaysDamagedAndItsNeighboursAreCopied) {
   write_to_sources(BlockIndex(4));
   for (Replica* source : sources) write_corrupt_block(*source, BlockIndex(5));
@@ -134,7 +132,6 @@ TEST_P(FillTest, BlockWithoutAnIntactCopyStaysDamagedAndItsNeighboursAreCopied) 
   EXPECT_EQ(read_target_block(5), IoError::kNone);
 }
 
-// L17
 TEST_P(FillTest, BlockWithoutAnIntactCopyIsNotRequestedAtEveryHeartbeat) {
   for (Replica* source : sources) write_corrupt_block(*source, BlockIndex(5));
   fill->set_order(order, proto::ROLE_FULL);

@@ -1,4 +1,4 @@
-// G2: the removal of an incomplete member while fewer than three others are complete.
+// Tests of the removal of an incomplete member while fewer than three others are complete.
 #include "replication/owner/membership.h"
 
 #include <gmock/gmock.h>
@@ -192,7 +192,6 @@ TEST_F(PartialRemovalTest, IncompleteMemberAndSpareTogetherAreACopy) {
   EXPECT_EQ(request_removal(), absl::StatusCode::kOk);
 }
 
-// G70
 TEST_F(PartialRemovalTest, MemberCountsAgainIfEtcdIsDownOrRefusesWrites) {
   members[kSpare].add_coverage(51, kCommitPoint);
   etcd.set_available(false);
@@ -204,7 +203,6 @@ TEST_F(PartialRemovalTest, MemberCountsAgainIfEtcdIsDownOrRefusesWrites) {
   EXPECT_EQ(request_removal(), absl::StatusCode::kOk);
 }
 
-// G69
 TEST_F(PartialRemovalTest, FailedMemberIsNotExcludedWhileEtcdRefusesWrites) {
   MemberExclusion exclusion(host, writer, links, stream);
   MemberLink& link = *links.find_link(ReplicaId(kSpare + 1));
@@ -218,7 +216,7 @@ TEST_F(PartialRemovalTest, FailedMemberIsNotExcludedWhileEtcdRefusesWrites) {
   }
 }
 
-// G69: the owner cannot tell this swap from one that etcd has applied.
+// The owner cannot tell this swap from one that etcd has applied.
 TEST_F(PartialRemovalTest, QuorumSurvivesAnotherFailureIfEtcdFailsBetweenProbeAndSwap) {
   members[kSpare].add_coverage(51, kCommitPoint);
   std::optional<absl::Status> result;

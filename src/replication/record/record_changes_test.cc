@@ -42,7 +42,6 @@ class RecordChangesTest : public testing::Test {
   const Release release{Epoch(4), Sequence(9), AttachmentId(2)};
 };
 
-// W81
 TEST_F(RecordChangesTest, InternalReleasesAreCountedUntilAnyOtherSequence) {
   const auto attach_and_detach = [&](bool is_internal, uint64_t release_sequence) {
     record.mutable_attachment()->set_is_internal(is_internal);
@@ -59,7 +58,6 @@ TEST_F(RecordChangesTest, InternalReleasesAreCountedUntilAnyOtherSequence) {
   EXPECT_EQ(attach_and_detach(true, 2), 0);
 }
 
-// A5
 TEST_F(RecordChangesTest, HandoverToAnAttachmentWithoutAVmKeepsTheLastOne) {
   record.mutable_attachment()->mutable_vm()->set_uuid("uuid");
   record_handover(record, release.sequence);
@@ -67,7 +65,6 @@ TEST_F(RecordChangesTest, HandoverToAnAttachmentWithoutAVmKeepsTheLastOne) {
   EXPECT_EQ(record.last_vm().uuid(), "uuid");
 }
 
-// L37
 TEST_F(RecordChangesTest, ReleaseWithoutAWriteKeepsTheLastWriter) {
   record_handover(record, release.sequence);
   proto::VolumeRecord written_record = record;
@@ -79,7 +76,6 @@ TEST_F(RecordChangesTest, ReleaseWithoutAWriteKeepsTheLastWriter) {
   EXPECT_EQ(Sequence(written_record.last_write_sequence()), release.sequence + 1);
 }
 
-// L37
 TEST_F(RecordChangesTest, TakeoverRecordsTheLastWriter) {
   const auto get_writer_id = [&](uint64_t claimant_id, ClaimKind kind, Sequence end,
                                  const Release& found_release) {

@@ -23,7 +23,6 @@ class StoredRecordTest : public testing::Test, protected store::TestStore {
   }
 };
 
-// W85
 TEST_F(StoredRecordTest, WritesOfALaterEpochThanTheStoredRecordAreNotLost) {
   ASSERT_EQ(open(), absl::OkStatus());
   Replica& replica = store->create_replica({ReplicaId(1), VolumeId(1), 1}, Epoch(2));
