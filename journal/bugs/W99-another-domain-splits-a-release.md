@@ -9,3 +9,5 @@
 - **Test:** `test_start_of_another_domain_does_not_split_a_pending_release` is an expected failure.
 
 **Later.** The first write now makes every volume refuse an abort: see [the design](../one-writing-instance.md).
+
+**More tests:** `test_resumed_source_waits_for_a_volume_that_has_switched_over`.

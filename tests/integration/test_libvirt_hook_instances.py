@@ -170,7 +170,6 @@ def test_migration_is_refused_while_the_status_file_cannot_be_saved(deployment, 
 @pytest.mark.parametrize("is_reloaded", [False, True])
 def test_resumed_source_waits_for_a_volume_that_has_switched_over(deployment, volumes, source,
                                                                   is_reloaded):
-    """W99"""
     destination = resume_both_instances(deployment, source)
     source.handles["log"].pwrite(BLOCK, 0)
     assert_writes_fail(destination)

@@ -152,7 +152,6 @@ def test_served_volume_is_neither_salvaged_nor_deleted(cluster):
 
 @pytest.mark.cluster(nodes=3)
 def test_salvage_permits_no_deletion_after_the_hosts_have_returned(cluster, tmp_path):
-    """L50."""
     def pause_hosts():
         cluster.run("dev pause host0 host1")
         wait_until(lambda: not any(cluster.get_host(host)["is_up"] for host in hosts),
@@ -184,7 +183,6 @@ def test_volume_is_salvaged_after_the_loss_of_both_hosts_of_a_migration(cluster,
 
 @pytest.mark.cluster(nodes=4)
 def test_volume_is_salvaged_if_only_its_owner_survives(cluster, tmp_path):
-    """G50."""
     guest = create_filled_guest(cluster, MIB)
     kill_hosts(cluster, "host1", "host2", "host3")
     wait_until(lambda: "volume_stalled" in json.dumps(cluster.run("status")),

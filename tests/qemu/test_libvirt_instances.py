@@ -90,7 +90,6 @@ def test_volumes_follow_a_running_destination_without_the_release_of_the_source(
 
 
 def test_domain_that_was_restored_paused_migrates(site):
-    """W50"""
     def get_metadata():
         xml = site.source.run_domain_command("dumpxml")
         return xml.partition("<metadata>")[2].partition("</metadata>")[0]
