@@ -70,7 +70,8 @@ class DeployedCluster(Cluster):
                 f"--address {addresses[name]} --domain rack-{name} --capacity {capacity_bytes} "
                 f"--data-directory {self._get_store(name)} "
                 f"--runtime-directory {deployment.directory / name / 'run'}")
-            _set_keys(path, copy_rate_min='"8MiB"', copy_rate_max='"8MiB"', io_thread_count="2")
+            _set_keys(path, copy_rate_min='"8MiB"', copy_rate_max='"8MiB"', io_thread_count="2",
+                      scrub_period_seconds="30")
             self._add_process(name, path, [self._program, "node", "--config", path])
         for name in HOST_NAMES:
             self._wait_until_ready(name, 0)

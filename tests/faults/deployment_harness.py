@@ -33,7 +33,8 @@ from tests.faults.harness import (CONCURRENT_FAULT_COUNT, FIXED_VOLUME_VHOST_USE
 from tests.faults.history import load_history
 from tests.faults.snapshot_checker import find_torn_instant, index_writes
 from tests.faults.snapshot_user import MAX_CLONE_COUNT, SnapshotHypervisor, SnapshotUser
-from tests.support.cluster import BUILD_DIRECTORY, MIB, READY_MESSAGE, install_program
+from tests.support.cluster import (BUILD_DIRECTORY, MIB, READY_MESSAGE, CommandError,
+                                   install_program)
 from tests.support.disk_faults import enable_disk_faults
 from tests.support.guest import connect_nbd, run_load
 from tests.support.namespaces import enter_mount_namespace, use_network_namespace
@@ -132,10 +133,7 @@ class Round:
     def check_volumes(self) -> None:
         def check_copies(hypervisor: SnapshotHypervisor) -> None:
             hypervisor.scan_volume()
-            # Stores above 80% admit no local copy, so locality is not required.
-            hypervisor.volume.wait_for_status(
-                lambda status: is_converged(status | {"owner": None}), "three full copies")
-            hypervisor.volume.run("verify")
+            wait_for_equal_copies(hypervisor.volume, self.counts["bit rot"] > 0)
             hypervisor.scan_volume()
             hypervisor.stop_clients()
 
@@ -199,6 +197,21 @@ class Round:
     def _stop_clients(self) -> None:
         for hypervisor in self._user.hypervisors:
             hypervisor.stop_clients()
+
+
+def wait_for_equal_copies(volume: Volume, may_be_corrupt: bool) -> None:
+    def try_verify() -> str:
+        # Stores above 80% admit no local copy, so locality is not required.
+        volume.wait_for_status(lambda status: is_converged(status | {"owner": None}),
+                               "three full copies")
+        try:
+            volume.run("verify")
+        except CommandError as error:
+            assert may_be_corrupt, error
+            logging.info("%s is not repaired yet: %s", volume.name, str(error).strip())
+            return str(error)
+        return ""
+    wait_until(try_verify, lambda error: not error, f"the repair of {volume.name}")
 
 
 def encode_prefill(name: str, offset_bytes: int) -> bytes:
@@ -272,7 +285,7 @@ def run_rounds(cluster: DeployedCluster, firewall: Firewall, arguments: argparse
                                           *(volume.name for volume in idle_volumes)])
         for volume in idle_volumes:
             check_idle_volume(volume, HOST_NAMES[seed % len(HOST_NAMES)])
-            volume.wait_until_converged()
+            wait_for_equal_copies(volume, current_round.counts["bit rot"] > 0)
         wait_until(lambda: find_misreported_hosts(cluster), lambda hosts: not hosts,
                    "each host to report exactly its members")
         shutil.rmtree(history_directory)

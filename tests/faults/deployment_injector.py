@@ -1,5 +1,6 @@
 """The faults of tests.faults.injector, and those that need a DeployedCluster."""
 
+import os
 import random
 import shutil
 import subprocess
@@ -16,6 +17,7 @@ from tests.support.network import Firewall
 
 SHEDDING_MESSAGE = "stops receiving writes"
 SHEDDING_TIMEOUT_S = 8
+CORRUPTED_BYTE_COUNT = 100
 CONGESTED_BYTES_PER_SECOND = [700_000, 1_500_000, 3_000_000]
 
 
@@ -35,7 +37,8 @@ class DeploymentInjector(Injector):
                     (self._kill_process, ETCD_NAMES + PLACEMENT_NAMES),
                     (self._cut_power, HOST_NAMES), (self._cut_power, HOST_NAMES),
                     (self._congest_links, HOST_NAMES), (self._congest_links, HOST_NAMES),
-                    (self._destroy_hosts_while_shedding, HOST_NAMES)]
+                    (self._destroy_hosts_while_shedding, HOST_NAMES),
+                    (self._corrupt_disk, HOST_NAMES)]
         return [(inject_fault, names) for inject_fault, names in choices
                 if not self._fault_names or inject_fault.__name__[1:] in self._fault_names]
 
@@ -55,6 +58,20 @@ class DeploymentInjector(Injector):
             self._hold_fault("power loss" if len(hosts) < 3 else "mass power loss",
                              ",".join(hosts), generator)
             self._cluster.restart(*hosts)
+
+    def _corrupt_disk(self, host: str, generator: random.Random) -> None:
+        """Can truncate the log like a rollback, so it shares that budget."""
+        if not (self._rollback_budget.acquire(blocking=False) and self._reserve_disk_loss(host)):
+            return
+        self._record_fault("bit rot", host)
+        self._cluster.pause(host)
+        with (self._cluster.get_data_directory(host) / "log").open("r+b", buffering=0) as file:
+            for offset_bytes in generator.sample(range(file.seek(0, os.SEEK_END)),
+                                                 CORRUPTED_BYTE_COUNT):
+                value = os.pread(file.fileno(), 1, offset_bytes)[0]
+                os.pwrite(file.fileno(), bytes([value ^ 1]), offset_bytes)
+            os.fsync(file.fileno())
+        self._cluster.resume(host)
 
     def _congest_links(self, _: str, generator: random.Random) -> None:
         with self._queue_packets(generator):

@@ -27,6 +27,7 @@ from tests.support.waiting import TIMEOUT_S, wait_until
 
 MAX_SNAPSHOT_COUNT = 10
 MAX_CLONE_COUNT = 2
+RECEIVE_PROBABILITY = 0.25
 FENCED_REQUEST_RATE = 20
 BLOCK_BYTES = 4096
 STREAM_HEADER_BYTES, FRAME_CHECKSUM_BYTES = 16, 4
@@ -55,7 +56,7 @@ class SnapshotHypervisor(Hypervisor):
         super().__init__(volume, user.history_directory / volume.name, seed, vhost_user_fraction)
         self.initial_values: list[int] = []
         self.parent: Snapshot | None = None
-        self.is_flatten_requested = False
+        self.needs_parent = False  # Until a flatten is requested.
         self._user = user
         self._rollbacks: list[tuple[int, int, Snapshot, int]] = []
 
@@ -109,9 +110,17 @@ class SnapshotHypervisor(Hypervisor):
 
 
 class Clone(Volume):
-    def __init__(self, cluster: DeployedCluster, name: str, parent: str, host: str) -> None:
+    """With `is_received`, a stream copies the content of `parent` instead."""
+
+    def __init__(self, cluster: DeployedCluster, name: str, parent: str, host: str,
+                 is_received: bool) -> None:
         self.cluster, self.name = cluster, name
-        self.size_bytes = self.run(f"clone {parent}", f"--host {host}")["size_bytes"]
+        if is_received:
+            run_stream_command(cluster, ["receive", name, "--host", host],
+                               run_stream_command(cluster, ["send", parent]))
+        else:
+            self.run(f"clone {parent}", f"--host {host}")
+        self.size_bytes = self.get_status()["size_bytes"]
 
 
 class SnapshotUser:
@@ -208,7 +217,7 @@ class SnapshotUser:
         snapshot.is_deleted = True
         self.counts["snapshot deletions"] += 1
         for hypervisor in self.hypervisors:
-            assert hypervisor.parent is not snapshot or hypervisor.is_flatten_requested, (
+            assert hypervisor.parent is not snapshot or not hypervisor.needs_parent, (
                 f"{snapshot.name} was deleted, but has the clone {hypervisor.volume.name}")
 
     def _export_volume(self, generator: random.Random) -> None:
@@ -233,22 +242,24 @@ class SnapshotUser:
                 self._clone_count += 1
                 name = f"{get_content_name(snapshot.volume)}.c{self._clone_count}"
             logging.info("clone %s %s", snapshot.name, name)
+            is_received = generator.random() < RECEIVE_PROBABILITY
             try:
-                volume = Clone(self._cluster, name, snapshot.name, generator.choice(HOST_NAMES))
+                volume = Clone(self._cluster, name, snapshot.name, generator.choice(HOST_NAMES),
+                               is_received)
             except CommandError as error:
                 logging.info("no clone %s: %s", name, str(error).strip())
                 return None
             hypervisor = SnapshotHypervisor(volume, self, generator.getrandbits(32))
-            hypervisor.parent = snapshot
+            hypervisor.parent, hypervisor.needs_parent = snapshot, not is_received
             snapshot.user_count += snapshot.values is None  # The final check needs its content.
             self.hypervisors.append(hypervisor)
-        self.counts["clones"] += 1
+        self.counts["received streams" if is_received else "clones"] += 1
         return hypervisor
 
     def _flatten_clone(self, generator: random.Random) -> None:
         hypervisor = generator.choice(self.hypervisors)
-        if hypervisor.parent is not None and not hypervisor.is_flatten_requested:
-            hypervisor.is_flatten_requested = True
+        if hypervisor.needs_parent:
+            hypervisor.needs_parent = False
             self._run_command(f"volume flatten {hypervisor.volume.name}")
             self.counts["flattens"] += 1
 
@@ -305,20 +316,26 @@ class SnapshotUser:
         with self.use_snapshot(generator, snapshot.volume) as base:
             base_values = base.values if base and base.end_ns < snapshot.start_ns else None
             options = ["--since", base.name.split("@")[1]] if base and base_values else []
-            result = subprocess.run(
-                [self._cluster.get_program(), "snapshot", "send", snapshot.name, *options,
-                 "--cluster", self._cluster.directory], capture_output=True, timeout=TIMEOUT_S)
-        assert result.returncode >= 0, result.stderr
-        if result.returncode != 0:
-            raise CommandError(result.stderr.decode())
+            stream = run_stream_command(self._cluster, ["send", snapshot.name, *options])
         self.counts["incremental streams"] += bool(options)
-        return decode_stream(result.stdout, get_content_name(snapshot.name), base_values or [])
+        return decode_stream(stream, get_content_name(snapshot.name), base_values or [])
 
     def _run_command(self, command: str) -> dict[str, str]:
         logging.info("%s", command)
         output: dict[str, str] = self._cluster.run(command)
         logging.info("succeeded: %s", command)
         return output
+
+
+def run_stream_command(cluster: DeployedCluster, arguments: list[str],
+                       stream: bytes = b"") -> bytes:
+    result = subprocess.run(
+        [cluster.get_program(), "snapshot", *arguments, "--cluster", cluster.directory],
+        input=stream, capture_output=True, timeout=TIMEOUT_S)
+    assert result.returncode >= 0, result.stderr
+    if result.returncode != 0:
+        raise CommandError(result.stderr.decode())
+    return result.stdout
 
 
 def decode_stream(stream: bytes, content_name: str, base_values: list[int]) -> list[int]:
