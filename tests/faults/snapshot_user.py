@@ -349,7 +349,7 @@ def decode_stream(stream: bytes, content_name: str, base_values: list[int]) -> l
             values += [ZERO_VALUE] * (sector_count - len(values))
         first_sector = first_block * BLOCK_BYTES // SECTOR_BYTES
         end_sector = min(first_sector + block_count * BLOCK_BYTES // SECTOR_BYTES, len(values))
-        for sector in range(first_sector, end_sector):
+        for sector in range(first_sector, end_sector) if kind != HEADER_FRAME else []:
             start = offset + (sector - first_sector) * SECTOR_BYTES
             values[sector] = ZERO_VALUE if kind == ZEROS_FRAME else decode_sector(
                 content_name, sector, stream[start:start + SECTOR_BYTES])
