@@ -99,6 +99,7 @@ these files name are language models.
 - [io-threads](io-threads.md): A host's threads and their bottlenecks.
 - [shared-cores](shared-cores.md): How I/O threads get a core beside busy guests.
 - [volume-thread](volume-thread.md): What the slowest writes of `real` wait for.
+- [send-offload](send-offload.md): Sending on workers, the other options timed on `real`, and starved guest threads.
 - [closed-loop-polling](closed-loop-polling.md): Priority and polling on idle hosts.
 - [movable-volumes](movable-volumes.md): Moving a busy volume to another thread.
 - [copies-and-tls-records](copies-and-tls-records.md): Buffers by reference, and a TLS record layer.

@@ -66,6 +66,7 @@ The rows `lossy-writes` and `partition` have no valid result. One early run on 8
 member cut off. In three runs on 32 idle cores, writes stalled for 45 to 1,950 ms, **also without any fault**, and in `partition` reads stalled as long. `bench.real`
 had a p99 of 3.3 to 3.9 ms on the same machine and build. It pins its generator to other cores than the daemons, which this driver did not. So the sleeping generator may have
 waited behind a real-time I/O thread. The driver now pins it, but has not run since. If that is the cause, an unpinned guest thread is exposed too.
+[send-offload.md](send-offload.md#do-real-time-threads-starve-others) has the later experiments.
 
 ## Large discards (P18)
 

@@ -70,7 +70,7 @@ the volume's thread, which also sends the fourth log and the remote reads. So th
 
 A log of its signals showed why. Without copies, a store's append p99 was 0.17 to 0.38 ms, and the commit p99 0.4 to 0.67. The append signal held most stores at 64 to 90 MiB/s,
 since a quarter of its reference is less than one slice takes. The next step is to let a store's requests always take 0.2 ms more, while commits keep the factor of 1.25.
-Local runs of that variant were too noisy to judge, so it is not applied. A higher `copy_rate_min` has a similar effect. The target of 1 GiB/s is missed. A slice of aged data is 32 device
+Local runs of that variant were too noisy to judge, so it is not applied. It [gained nothing](send-offload.md#the-copy-rate) later. A higher `copy_rate_min` has a similar effect. The target of 1 GiB/s is missed. A slice of aged data is 32 device
 reads on the thread that also serves appends, so that rate needs either a thread for copies' reads or defragmented data.
 
 A device that guests load to 80% has only the model's figures above.

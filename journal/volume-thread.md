@@ -85,7 +85,7 @@ One run each on 16 cores of a machine that was also compiling, at scale 0.15:
 
 The pauses end the demotions. **Holding shows no gain here**: its run was the worse one, but also before the drain, where nothing is held.
 It also gives up the benefit of committing on the fastest three of four. To time it, return false from `WriteStream::may_hold_frame()`.
-Change 3 was not timed alone. Change 4's timerfd lowered the CPU per write from 218 to 206 µs in one pair of runs.
+[send-offload.md](send-offload.md) did so, and found a gain of 0.2 ms. Change 3 was not timed alone. Change 4's timerfd lowered the CPU per write from 218 to 206 µs in one pair of runs.
 
 ## Faults found on the way
 
