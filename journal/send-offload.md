@@ -57,7 +57,7 @@ Two runs are omitted for their steal: the start with 2.5 cores had 1,082, and no
 The tables' variants had no such condition. It keeps a light guest's 16 KiB write from waiting for a worker's wake-up, and leaves idle hosts,
 reserved cores and unprivileged daemons as they were.
 
-It costs about 30 µs of CPU per write, or 0.9 cores during the drain, so it moves away from the target of 60 µs. Where a `send()` is cheap it gains nothing.
+It costs about 30 µs of CPU per write, or one core during the drain, so it moves away from the target of 60 µs. Where a `send()` is cheap it gains nothing.
 On an overloaded Intel VM, with three hosts on tmpfs over loopback, 14 alternating pairs of the final form had a median p50 of 0.21 against 0.19 before, and a p99 of 1.8 for both.
 Three and two of those runs stalled for over 20 ms, on several hosts at once. No network card was measured.
 
@@ -109,6 +109,7 @@ The last row used the Intel VM at a load average of 90 to 190, three hosts on te
 | The same over vhost-user-blk, 9 runs | 3.8 to 20 | 38 to 42% | 27 to 33% |
 | NBD, daemons without real-time priority, 3 runs | 12 to 26, and a p50 of 0.9 to 4.2 instead of 0.3 to 0.4 | | |
 
-The first three rows include runs before and after 3daf6bb7, and both have the effect. Presumably Linux wakes the guest's thread on its waker's core when no core is idle, and it then gets the tenth that
+The first three rows include runs before and after 3daf6bb7, and both have the effect. On only six cores, one pair had a p50 of 0.6 before it and 8.8 after, and a p99 of 14 and 29.
+So the workers may worsen it where cores are scarce. Presumably Linux wakes the guest's thread on its waker's core when no core is idle, and it then gets the tenth that
 the budget leaves. Giving up the priority is no remedy, as the last row shows. `bench.real` cannot show this, because its generator has cores of its own. An ordinary thread that
 only slept on the same cores was never more than 31 ms late, so this does not explain stalls of seconds. The OpenStack guest's stall was not reproduced.
