@@ -114,7 +114,7 @@ def join_control(machine: Machine, options: argparse.Namespace) -> None:
     for kind, suffix in [("etcd", ["--data-directory", options.data_directory / "etcd"]),
                          ("placement", ["--http-address", f"{options.ip}:{PLACEMENT_HTTP_PORT}",
                                         # Volumes have real sizes, but little data.
-                                        "--max-overcommit", "1000000"])]:
+                                        "--max-overcommit", "1000000000"])]:
         for endpoint in config[f"{kind}_endpoints"]:
             if endpoint.startswith(f"{options.ip}:"):
                 with tempfile.TemporaryDirectory() as directory:
