@@ -22,13 +22,19 @@ constexpr Duration kMaxClockSampleAge = 2s;
 // TCP resends a lost packet at once only if a later one arrives, and otherwise after 200 ms or
 // more. So a connection that waits sends keepalives at doubling intervals. Their replies do the
 // same for the other direction. See journal/bad-links.md.
+//
+// The first interval is at least twice the recent latency. Otherwise a congested network would
+// receive seven keepalives for each call, and stay congested. See journal/real-fleet.md.
 constexpr Duration kMinLossProbeInterval = 1ms;
+// All of a thread's heartbeats leave in one burst, so most wait for longer than a round trip.
+constexpr Duration kMinHeartbeatLossProbeInterval = 32ms;
 constexpr Duration kMaxLossProbeInterval = 64ms;
 
 struct PendingCall {
   RequestId request_id;
   const char* method_name = nullptr;
   EventLoop::TimerId timer_id = 0;
+  Instant start_time;
   Channel::RawCompletion done;
 };
 
@@ -54,7 +60,7 @@ class Channel::Connection final : public StreamHandler,
 
   void start_call(const RawMethod& method, Payload request, Duration timeout, RawCompletion done) {
     connect();
-    PendingCall call{++last_request_id_, method.name, 0, std::move(done)};
+    PendingCall call{++last_request_id_, method.name, 0, loop_.get_time(), std::move(done)};
     if (absl::Status status = check_frame_size(request); !status.ok()) {
       call.timer_id = loop_.start_timer(loop_.get_time(), [this, id = call.request_id, status] {
         fail_call(id, set_outcome(status, ErrorOutcome::kNotApplied));
@@ -66,8 +72,8 @@ class Channel::Connection final : public StreamHandler,
     }
     calls_.emplace(last_request_id_, std::move(call));
     if (!failure_timer_.is_running()) start_failure_timer();
-    if (loss_probe_interval_ != kMinLossProbeInterval)
-      start_loss_probe_timer(kMinLossProbeInterval);
+    start_loss_probes(method.tolerates_queueing ? kMinHeartbeatLossProbeInterval
+                                                : kMinLossProbeInterval);
   }
 
   void start_call_with_deadline(const RawMethod& method, Bytes body, Instant deadline,
@@ -134,14 +140,28 @@ class Channel::Connection final : public StreamHandler,
         });
   }
 
-  void start_loss_probe_timer(Duration interval) {
+  // At most doubles the estimate, so that one slow call hardly delays the probes of the next.
+  void record_latency(const PendingCall& call) {
+    recent_latency_ =
+        std::min({loop_.get_time() - call.start_time,
+                  std::max(kMinLossProbeInterval, 2 * recent_latency_), kMaxLossProbeInterval});
+  }
+
+  void start_loss_probes(Duration min_interval) {
+    const Duration interval = std::max(min_interval, 2 * recent_latency_);
+    if (loss_probe_interval_ == Duration::zero() || loss_probe_interval_ > interval)
+      start_loss_probe_timer(interval, min_interval);
+  }
+
+  void start_loss_probe_timer(Duration interval, Duration min_interval) {
+    if (interval > kMaxLossProbeInterval) return;
     loss_probe_interval_ = interval;
-    loss_probe_timer_.start(interval, [this, answered_id = highest_answered_id_] {
+    loss_probe_timer_.start(interval, [this, min_interval, answered_id = highest_answered_id_] {
       const Duration next_interval = 2 * std::exchange(loss_probe_interval_, {});
       if (!stream_ || calls_.empty()) return;
-      if (answered_id != highest_answered_id_) return start_loss_probe_timer(kMinLossProbeInterval);
+      if (answered_id != highest_answered_id_) return start_loss_probes(min_interval);
       write_frame(*stream_, {.code = kKeepaliveMethodId});
-      if (next_interval <= kMaxLossProbeInterval) start_loss_probe_timer(next_interval);
+      start_loss_probe_timer(next_interval, min_interval);
     });
   }
 
@@ -203,7 +223,10 @@ class Channel::Connection final : public StreamHandler,
           if (const auto time = parse_time(std::exchange(frame->payload.data, {})))
             clock_sample_ = {*time, loop_.get_time()};
         }
-        if (auto call = take_call(frame->request_id)) call->done(absl::OkStatus(), frame->payload);
+        if (auto call = take_call(frame->request_id)) {
+          record_latency(*call);
+          call->done(absl::OkStatus(), frame->payload);
+        }
         break;
       case FrameKind::kFailure:
         if (auto call = take_call(frame->request_id)) call->done(decode_error(*frame), {});
@@ -286,6 +309,7 @@ class Channel::Connection final : public StreamHandler,
   uint64_t close_count_ = 0;
   Timer loss_probe_timer_{loop_};
   Duration loss_probe_interval_{};  // Zero unless that timer runs.
+  Duration recent_latency_{};       // Of successful calls, also on earlier streams.
   int silent_intervals_ = 0;
   bool has_received_input_ = false;
   bool is_shut_down_ = false;

@@ -62,6 +62,41 @@ TEST_F(ChannelTest, TimeoutFailsOnlyThatCallAndIgnoresItsLateReply) {
   EXPECT_TRUE(results[1].status.ok());
 }
 
+class LossProbeTest : public RpcFixture {
+ protected:
+  LossProbeTest() {
+    on_accept = [this](std::unique_ptr<Stream> stream) { peer.emplace(std::move(stream)); };
+  }
+
+  // Answers one call after `latency`, and returns the number of keepalives that followed it.
+  size_t count_keepalives(const RawMethod& method, Duration latency) {
+    start_call(method, "");
+    scheduler.run_for(latency);
+    const std::vector<Frame> frames = peer->parse_frames();
+    write_frame(*peer->stream, {.kind = FrameKind::kReply, .request_id = frames.at(0).request_id});
+    const size_t keepalive_count = frames.size() - 1;
+    scheduler.run_for(250ms);
+    peer->received.clear();
+    return keepalive_count;
+  }
+
+  std::optional<RawPeer> peer;
+};
+
+TEST_F(LossProbeTest, ProbesOnlyACallThatIsSlowerThanTheRecentOnes) {
+  EXPECT_EQ(count_keepalives(kAppend, 20ms), 4);
+  for (int index = 0; index < 5; ++index) count_keepalives(kAppend, 20ms);
+  EXPECT_EQ(count_keepalives(kAppend, 20ms), 0);
+  EXPECT_EQ(count_keepalives(kAppend, 60ms), 1);
+  count_keepalives(kAppend, 300us);
+  EXPECT_EQ(count_keepalives(kAppend, 20ms), 4);
+}
+
+TEST_F(LossProbeTest, ProbesAHeartbeatLaterThanOtherCalls) {
+  EXPECT_EQ(count_keepalives(kHeartbeat, 20ms), 0);
+  EXPECT_EQ(count_keepalives(kHeartbeat, 40ms), 1);
+}
+
 TEST_F(ChannelTest, HeartbeatTimesOutOnlyOnceTheQueueBeforeItHasStoppedAdvancing) {
   server->add_raw_handler(kHeartbeat, [this](Payload, Responder responder) {
     responders.push_back(std::move(responder));
