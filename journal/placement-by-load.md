@@ -20,3 +20,8 @@ Each relief lowers the sum of the squares of the stores' rates, and no move for 
 
 The thresholds are fixed, and assume NVMe devices. A copy does not move between two stores of one host, because a volume has one member on a host.
 The effect on guests' latency was not measured.
+
+## A fault found in review
+
+The balancer judged a target by its host's least loaded store, but a spare is promoted in its own. A copy could then move to a store as hot as its source,
+which voids the argument above. It now asks the planner which store would receive the copy.
