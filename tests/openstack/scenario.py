@@ -33,6 +33,21 @@ def get_volume_status(cloud: Cloud, volume_id: str) -> Json:
     return status
 
 
+@contextmanager
+def log_state_on_failure(cloud: Cloud, server: Server, instance: Instance) -> Iterator[None]:
+    """The log shows whether a stalled request is in the guest, in QEMU or in remora."""
+    try:
+        yield
+    except BaseException:
+        with open(cloud.services.log_directory / f"state-{server.id}.log", "w") as log:
+            print(instance.host.run_virsh("domstate", "--reason", server.id), file=log)
+            for volume_id in server.volume_ids:
+                print(get_volume_status(cloud, volume_id), file=log, flush=True)
+            print(instance.run_command("cat /proc/diskstats; dmesg; "
+                                       "grep . /proc/[0-9]*/stack || true"), file=log)
+        raise
+
+
 def boot_server(cloud: Cloud, name: str, host: str) -> Server:
     with report_duration(f"{name}: created a boot volume from the image"):
         volume_id = cloud.api.create_volume(imageRef=cloud.image_id)
@@ -179,8 +194,9 @@ def run_scenario(cloud: Cloud, frontend: str) -> None:
     round_counts = []
     for server, load in zip(servers, loads):
         instance = cloud.find_instance(server.id)
-        load.wait_for_round(instance)
-        round_counts.append(load.stop(instance))
+        with log_state_on_failure(cloud, server, instance):
+            load.wait_for_round(instance)
+            round_counts.append(load.stop(instance))
     print(f"The guests wrote and verified {sum(round_counts)} rounds of data without an error")
     if frontend == "vhost-user":
         with report_duration("Grew a volume under its guest"):
