@@ -6,7 +6,8 @@ cd "$(dirname "$0")/.."
 
 readonly output_directory=build/openstack
 readonly packages=({cinder,nova,glance,placement,neutron}-common keystone mariadb-server
-  python3-{openstackclient,pymysql,libvirt} rabbitmq-server tempest cinder-tempest-plugin)
+  python3-{openstackclient,pymysql,libvirt} rabbitmq-server tempest cinder-tempest-plugin
+  genisoimage)
 
 [[ ! -d $output_directory ]] || exit 0
 mkdir -p build

@@ -23,6 +23,8 @@ COMPUTE_HOSTS = ("host0", "host1", "host2")
 HOST_COUNT = 6
 EMULATOR = Path(__file__).with_name("emulator.py")
 DRIVERS = ("qemu", "nodedev", "secret")  # Of libvirt.
+# Private to each host. A block migration needs the same path on both hosts.
+INSTANCE_DIRECTORY = "/var/lib/instances"
 
 
 @dataclass
@@ -73,16 +75,21 @@ class Cloud:
 def start_compute_service(services: Services, deployment: Deployment, host: LibvirtHost) -> None:
     directory = deployment.directory / host.name / "libvirt"
     (directory / "instances").mkdir()
+    subprocess.run([*host.make_command_prefix(), "mount", "--bind", "--mkdir",
+                    directory / "instances", INSTANCE_DIRECTORY], check=True)
     qemu_config = host.root_directory / "etc/libvirt/qemu.conf"  # Nova's files belong to root.
+    # The hosts share a network namespace, so concurrent migrations need disjoint ports.
+    first_port = 62000 + 100 * COMPUTE_HOSTS.index(host.name)
     qemu_config.write_text(
-        qemu_config.read_text().replace("dynamic_ownership = 0", "dynamic_ownership = 1"))
+        qemu_config.read_text().replace("dynamic_ownership = 0", "dynamic_ownership = 1")
+        + f"migration_port_min = {first_port}\nmigration_port_max = {first_port + 99}\n")
     host.restart_daemon()
     (host.root_directory / "etc/hosts").write_text("127.0.0.1 localhost\n" + "".join(
         f"127.0.1.{index} {name}\n" for index, name in enumerate(COMPUTE_HOSTS, 1)))
     path = directory / "nova.conf"
     helper = f"privsep-helper --config-file {services.get_config_path('nova')}"
     write_config(path, {
-        "DEFAULT": {"host": host.name, "instances_path": directory / "instances"},
+        "DEFAULT": {"host": host.name, "instances_path": INSTANCE_DIRECTORY},
         "libvirt": {"connection_uri": host.uri,
                     "live_migration_uri": host.uri.replace(f"/{host.name}/", "/%s/")},
         "remora": {"pid_directory": directory / "state"},

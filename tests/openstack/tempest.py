@@ -6,7 +6,12 @@ import subprocess
 from tests.openstack.cloud import Cloud
 from tests.openstack.settings import IDENTITY_URL, PASSWORD, write_config
 
-DEFAULT_REGEX = r"^(tempest\.api\.volume|cinder_tempest_plugin\.api)\."
+# The excluded tests need a guest network, and fail without one instead of being skipped.
+DEFAULT_REGEX = (
+    r"^(?!.*(test_snapshot_data_integrity|test_live_migration_with_trunk))"
+    r"(cinder_tempest_plugin\.|tempest\.api\.volume\."
+    r"|tempest\.api\.compute\.(volumes\.|admin\.test_(volume|live_migration))"
+    r"|tempest\.scenario\.test_(volume|encrypted_cinder|shelve|snapshot|stamp))")
 CONCURRENCY = 4
 
 
@@ -20,12 +25,16 @@ def run_tempest(cloud: Cloud, regex: str, frontend: str) -> None:
                  "create_isolated_networks": False},
         "identity": {"uri_v3": IDENTITY_URL},
         "compute": {"image_ref": cloud.image_id, "image_ref_alt": cloud.image_id,
-                    "flavor_ref": cloud.flavor_id, "flavor_ref_alt": cloud.flavor_id},
+                    "flavor_ref": cloud.flavor_id, "flavor_ref_alt": cloud.flavor_id,
+                    "min_compute_nodes": len(cloud.hosts), "max_microversion": "latest"},
         "volume": {"storage_protocol": "remora", "vendor_name": "remora",
                    "max_microversion": "latest"},
         "volume-feature-enabled": {"backup": False, "volume_revert": True, "manage_snapshot": False,
                                    "extend_attached_volume": frontend == "vhost-user"},
-        "compute-feature-enabled": {"attach_encrypted_volume": False},
+        "compute-feature-enabled": {
+            "attach_encrypted_volume": False, "swap_volume": True,
+            "volume_backed_live_migration": True, "block_migration_for_live_migration": True,
+            "block_migrate_cinder_iscsi": True},
         "validation": {"run_validation": False},
         "service_available": {"swift": False, "neutron": True, "horizon": False},
         "oslo_concurrency": {"lock_path": directory}})
