@@ -67,6 +67,8 @@ void Flattener::record_end() {
     timer_.start(kPollInterval, [this] { record_end(); });
   };
   if (!owner_.get_record().lineage().is_flattening()) return;
+  // A snapshot that a rollback of etcd has lost still needs the parent.
+  if (!owner_.get_cutter().are_snapshots_proven()) return schedule_retry({});
   if (is_sequence_recorded && !owner_.get_links().has_quorum(has_stored_record))
     return schedule_retry({});
   owner_.change_settings(

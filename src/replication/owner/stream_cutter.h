@@ -22,6 +22,8 @@ class StreamCutter {
     if (!cuts_.empty()) advance_cuts();
   }
   void handle_report();
+  // True if the witnesses report the record's `snapshots_version`.
+  bool are_snapshots_proven() const;
 
  private:
   struct Cut {
@@ -39,7 +41,6 @@ class StreamCutter {
   void finish_cut(Sequence sequence, Completion done);
   void end_hold();
   void advance_cuts();
-  bool are_snapshots_proven() const;
   void delete_unused_cuts();
 
   EventLoop& loop_;
