@@ -84,6 +84,8 @@ class RigDrain:
                              {host: self.shape.get_capacity_bytes(host) for host in HOSTS},
                              get_up_arguments(self.options, self.run.build),
                              is_privileged=not self.options.unprivileged)
+        # The balancer would move a copy off a store that the prefill makes grow fast.
+        cluster.run_cli("copies pause")
         self._print_progress("filling the volumes")
         is_dense = "dense" in self.shape.conditions
         generator = self._fill_and_age(cluster) if is_dense else self._start_generator()
@@ -94,6 +96,7 @@ class RigDrain:
             cluster.restart_hosts()
         self._print_progress("counting map misses")
         checks = [check_map_misses(generator, devices, self.shape)]
+        cluster.run_cli("copies resume")
 
         cluster.pin_io_threads()
         first_core, *other_cores = self.layout.generator
