@@ -139,4 +139,4 @@ found, but twelve more rules had lost their detectors while every test passed:
 | `recycle_after_confirmation` | The test ended at any failed write, also at a failure of the store. | It requires a healthy store. |
 | `drain_abandons_nothing`, `fill_fails_on_damage` | The edits applied, but no longer compiled. | Corrected. |
 
-All twelve are detected after these changes.
+All twelve are detected after these changes. A complete run at 3d690cf1 detected 197 of 199 rules; the other two are the redundant ones.
