@@ -46,3 +46,13 @@ later becomes defective.
 | Watermarks | Deleted, so that no store is declared lost | The recovery declares no store lost. An absent host keeps its watermark only if etcd was intact |
 | Tails | Dropped only by the takeover that follows | It runs only on a proven or accepted record, whose `opened_epoch` is never raised |
 | Salvage | Changes no replica | |
+
+## A flatten after an unnoticed rollback
+
+A review of the check before a volume's deletion tried its neighbours on real programs. The end of a flatten removes the
+clone's key, and so permits the parent's deletion. It relied on etcd's list of the clone's snapshots. After a rollback to before
+such a snapshot, the parent was deleted, and the recovered snapshot was unreadable. The flatten now ends only once the witnesses
+report the record's `snapshots_version`.
+
+The command's own confirmation often exposes the rollback first, and so does an owner's claim of an epoch that the members have
+promised. The first two versions of the scenario therefore passed without the fix. The third keeps an owner that missed the snapshot.

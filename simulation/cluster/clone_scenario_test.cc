@@ -202,6 +202,44 @@ TEST_P(CloneScenarioTest, SnapshotFromBeforeAFlattenProtectsTheParent) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(CloneScenarioTest, FlattenKeepsTheParentOfASnapshotThatWasRolledBack) {
+  ASSERT_NO_FATAL_FAILURE(start_clone());
+  ASSERT_TRUE(write_block(*first_peer));
+  ASSERT_TRUE(simulation->run_for(10s));
+  KeyValueService& etcd = cluster->environment.etcd;
+  const KeyValue entry = etcd.read(metadata::get_volume_key(VolumeId(volume->record.id())));
+  proto::VolumeRecord record = volume->record;
+  // The owner never reads the record that lists the snapshot.
+  first_peer->get_key_values().set_reachable(false);
+  create_snapshot(*volume);
+  KeyValueService::Backup backup = etcd.take_backup();
+  *std::ranges::find(backup.entries, entry.key, &KeyValue::key) = entry;
+  stop_placement();
+  cluster->monitor.ignore_outdated_records();
+  restore_backup(backup);
+  first_peer->get_key_values().set_reachable(true);
+  // The command's own confirmation may expose the rollback, so the test stores the request.
+  record.mutable_lineage()->set_is_flattening(true);
+  ASSERT_TRUE(
+      etcd.execute(metadata::make_volume_transaction({volume->record, entry.revision}, &record))
+          .ok());
+  ASSERT_TRUE(simulation->run_for(20s));
+  ASSERT_FALSE(cluster->monitor.is_metadata_frozen());
+  if (etcd.read_prefix(metadata::get_clone_prefix(parent->record.id(), snapshot.id())).empty())
+    return cluster->environment.report_violation("a lost snapshot's parent is unprotected");
+
+  start_placement();
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  EXPECT_EQ(volume->record.snapshots_size(), 1);
+  ASSERT_TRUE(simulation->run_for(10s));  // The placement service loads the recovered records.
+  get_client().flatten_volume(*volume);
+  ASSERT_TRUE(wait_for_client());
+  ASSERT_TRUE(wait_for_flatten());
+  get_client().delete_snapshot(*parent, snapshot);
+  EXPECT_FALSE(wait_for_client());
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 TEST_P(CloneScenarioTest, FlattenContinuesAfterACrashOfTheOwner) {
   ASSERT_NO_FATAL_FAILURE(start_clone());
   get_client().flatten_volume(*volume);
