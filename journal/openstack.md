@@ -64,3 +64,36 @@ measured. OpenStack's own attach took 1.5 to 3 s on that machine, and its live m
 
 A later run, on cores shared with other tests, gave medians of 37, 77, 215, 337 and 247 ms. No idle machine was measured: the attempt
 failed, because the demo imported packages that its script did not install, and the new limit on overcommit refused the thin volumes. Both are fixed.
+
+### One command less in an attach
+
+Cinder's part was `volume show` and `volume attach`, each a process with a TLS handshake. An attach without `--force` takes nothing from an
+owner, so the driver now attaches first, and reads the volume only after a refusal. Medians of eight in ms, alternately, on tmpfs with
+`nice -n -15`, at a load average of 80 to 180:
+
+| Run | Cinder's part, before | After | Whole attach, before | After |
+|---|---|---|---|---|
+| 1 | 80 | 51 | 210 | 173 |
+| 2 | 125 | 70 | 322 | 233 |
+| 3 | 107 | 65 | 257 | 217 |
+
+The two halves of run 1 were 50 minutes and several commits apart. The rest, 120 to 160 ms, is `add-volume`. It starts `virsh` twice, and
+`virsh --version` alone took 35 ms. Linking libvirt's client library into the command would remove those starts; it was not tried.
+
+## A minimal machine, and more of Tempest
+
+The demo had only run on machines with many packages. In a `debootstrap --variant=minbase` root with only ccache added, `mariadb` did not
+start: its `libncurses.so.6` unpacks to `/lib`, and the sandbox overlays only `/usr`. The packages now unpack into a merged `/usr`. The demo on
+vhost-user and Tempest then passed in that root.
+
+Tempest's compute and scenario tests found three faults of the sandbox, and none of the drivers:
+
+| Symptom | Cause |
+|---|---|
+| An instance with a config drive did not build. | `genisoimage` was not unpacked. |
+| Every block migration failed with `block-export-add: Block node is read-only`, also without a remora volume. | Each host had its own `instances_path`, and a migrated domain keeps the source's path. The first guess, file ownership, was not it. |
+| One of two concurrent migrations failed with `Address already in use`. | The three libvirt daemons share a network namespace, and had one port range. |
+
+One earlier run on NBD had ended with a guest's fio making no progress for 120 s, at a load average of 130, and its logs were lost. That did not
+recur in two runs on NBD and one on vhost-user, at load averages of 80 to 220. Its cause is unknown. The demo now logs the domain's state, its
+volumes' state, and the guest's disk statistics and kernel stacks after such a stall.
