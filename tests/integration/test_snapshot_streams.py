@@ -125,6 +125,17 @@ def test_damaged_stream_is_refused_and_the_command_can_be_repeated(cluster):
     check_snapshots(cluster, {"copy@s0": contents["db@s0"], "copy@s1": contents["db@s1"]})
 
 
+@pytest.mark.cluster(nodes=3)
+def test_closed_standard_stream_is_an_error(cluster):
+    create_filled_guest(cluster, MIB)
+    cluster.run("snapshot create db@s0")
+    for arguments, redirection in (("receive copy --host host1", "<&-"), ("send db@s0", ">&-")):
+        result = subprocess.run(
+            ["sh", "-c", f'exec "$@" {redirection}', "sh", *make_command(cluster, arguments)],
+            capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert result.returncode == 1 and "Bad file descriptor" in result.stderr, result
+
+
 def assert_refused_after_header(cluster, stream, message, name="copy"):
     """A receiver that reads the first data frame reports a truncated stream instead."""
     with pytest.raises(CommandError, match=message):
