@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kMinConnectPollInterval = 2ms;
 constexpr Duration kMaxConnectPollInterval = 50ms;
 constexpr Duration kVersionRetryDelay = 5s;
+constexpr Duration kFailoverBackoffResetDelay = 5min;
 
 gpr_timespec make_deadline(Duration delay) {
   return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
@@ -118,12 +119,17 @@ void EtcdClient::probe_endpoint(size_t endpoint_index, const std::string& key,
               kCallTimeout, endpoint_index);
 }
 
-// While no member answers, new streams would only add to etcd's load.
+// While no member answers, new streams would only add to etcd's load. The streams that move can
+// also overload their new member, so further failovers back off. See journal/real-fleet.md.
 void EtcdClient::fail_over_streams(size_t failed_endpoint_index, const std::string& probe_key) {
+  if (reactor_.get_time() < next_failover_time_) return;
   for (size_t index = 0; index < endpoints_.size(); ++index) {
     if (index == failed_endpoint_index) continue;
     probe_endpoint(index, probe_key, [=, this](const absl::Status& status) {
-      if (!status.ok()) return;
+      const Instant now = reactor_.get_time();
+      if (!status.ok() || now < next_failover_time_) return;
+      if (now > next_failover_time_ + kFailoverBackoffResetDelay) failover_backoff_.reset_delay();
+      next_failover_time_ = now + failover_backoff_.draw_delay(reactor_);
       current_endpoint_index_ = index;
       for (const auto& [stream_index, stream] : list_monitored_streams()) {
         if (stream_index == failed_endpoint_index) cancel_call(stream->id);

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "etcd/grpc_call.h"
+#include "io/backoff.h"
 #include "reactor/reactor.h"
 #include "tls/certificates.h"
 
@@ -111,6 +112,8 @@ class EtcdClient {
   CallId last_call_id_ = 0;
   std::map<size_t, absl::Status> version_statuses_;  // By endpoint index.
   Timer probe_timer_{reactor_};
+  Backoff failover_backoff_{1min, 4min};
+  Instant next_failover_time_ = Instant::min();
   Lifetime lifetime_;
 
   std::mutex mutex_;  // Guards the next four members.

@@ -111,5 +111,26 @@ TEST(EtcdProbeTest, WatchLeavesAMemberThatAppliesNoChanges) {
   EXPECT_TRUE(run_until(*reactor, [&] { return has_change; }));
 }
 
+TEST(EtcdProbeTest, WatchDoesNotChangeItsMemberTwiceWithinHalfAMinute) {
+  const TestAuthority authority;
+  const TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
+  FakeMember first(files);
+  FakeMember second(files);
+  const auto reactor = *Reactor::create();
+  const auto store = connect_etcd(*reactor, {first.server.endpoint, second.server.endpoint}, files);
+  const auto watch = store->watch("p/", [](const WatchUpdate&) {});
+  ASSERT_TRUE(run_until(*reactor, [&] { return first.has_stream || second.has_stream; }));
+  FakeMember& initial_member = first.has_stream ? first : second;
+  FakeMember& next_member = first.has_stream ? second : first;
+  const Instant start_time = reactor->get_time();
+  initial_member.is_hung = true;
+  ASSERT_TRUE(run_until(*reactor, [&] { return next_member.has_stream.load(); }));
+  initial_member.has_stream = initial_member.is_hung = false;
+  next_member.is_hung = true;
+  const Instant end_time = reactor->get_time() + 2 * EtcdClient::kProbeInterval + 2s;
+  ASSERT_TRUE(run_until(*reactor, [&] { return reactor->get_time() >= end_time; }));
+  EXPECT_TRUE(!initial_member.has_stream || reactor->get_time() >= start_time + 30s);
+}
+
 }  // namespace
 }  // namespace remora
