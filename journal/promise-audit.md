@@ -3,6 +3,90 @@
 Each release was audited by a model that wrote none of its code. The result for operators is
 [docs/guarantees.md](../docs/guarantees.md).
 
+## Release 0.5.0
+
+The last commit checked is **917b6c0d**. Recorded histories on one machine had 6.0 million successful requests, and no lost write, wrong read, second owner
+or wrong snapshot. The audit found [one loss, one stall and one spurious failure](#findings-in-050), and fixed them. The loss came from reading the code, not from a random fault.
+
+### Promises and results
+
+| Promise | Check | Result |
+|---|---|---|
+| An acknowledged write is durable on three hosts. | Histories across power losses, and across two wiped hosts in a round | No violation |
+| A read returns the latest acknowledged write. | Each sector is linearizable, over NBD and vhost-user-blk. | No violation |
+| Only the current epoch's host writes, and its requests do not fail. | Former owners' clients keep sending, and got 2.4 million errors. | No violation |
+| After the faults there are three equal copies, and no leaked replica. | `volume show` and `verify` after each round | **A stall**, once |
+| Reports that arrive as deltas are complete. | After 55 rounds, each host's replica count and attachments equal the volumes' records. | Met |
+| A snapshot holds every earlier write, survives like the volume, and never changes. | It enters the history as a read of every sector during its command. All its reads must be equal. | No violation in 869 snapshots, read 808 times through an attachment and 492 times as a stream |
+| The snapshots of one command are of one instant. | No included write began after an omitted one was acknowledged. | No violation in 159 groups of several volumes |
+| A rollback restores the snapshot, and an export is of one instant. | A write, or a read, of every sector | No violation in 271 rollbacks and 245 exports |
+| A clone or received stream starts with the snapshot's content. | That content is the initial state of its own history. | No violation in 141 clones, with 33 flattens, and 13 received streams |
+| A parent outlives its clones. | Random deletions; scripted commands after an unnoticed rollback of etcd | **A loss** in a scripted case |
+| Shedding a log loses nothing. | Up to two hosts are killed, and wiped while the round's budget lasts, within 2 s after a member is shed. | No violation in 26 such kills; 62 sheddings in all |
+| Recycling and cleaning lose nothing, and a full store only delays. | Preallocated stores of 136 to 400 MiB | No violation; at least 15.7 GiB recycled and 39 GiB cleaned |
+| An upgrade from 0.4.1 closes no connection and fails no request. | 45 s of faults on fafb015, activation under load over about 2 s, and then all faults | Met 4 times |
+| A hot-plugged volume follows its domain. | 105 random steps under libvirt, on both frontends: plugs, migrations, aborts, daemon crashes, and commands that race with them | Each read was current, and no attachment leaked. |
+
+### Method
+
+`tests.faults.deployment_harness` was written for this audit; [CONTRIBUTING.md](../CONTRIBUTING.md#on-a-deployment-with-snapshots) describes it. It has three etcd
+members, two placement instances, and seven hosts in two zones. Stores were on tmpfs, except in 18 rounds on ext4 over a disk that drops unflushed writes.
+In 31 rounds `remora-bench` also offered 200 to 1,000 writes/s of up to 128 KiB, and checked its reads; those requests are not counted.
+Other work kept the load average of the 32 cores between 50 and 190, so the audit says nothing about latency.
+
+| Runs | Rounds | Successful requests |
+|---|---|---|
+| The deployment harness, from f8048bc1 to 726cf228 | 62 | 4,386,195 |
+| The same after the last fixes, on 40af3eba and 917b6c0d | 16 | 1,059,554 |
+| `tests.faults.harness`, with two devices in each host, from f8048bc1 to 726cf228 | 19 | 576,325 |
+
+| Faults in the deployment harness | Count |
+|---|---|
+| Kills of one process; of three or more; of hosts under congestion | 295; 84; 51 |
+| Power losses of one or two hosts; of three or more | 105; 146 |
+| Those of them that dropped unsynced writes | 65; 79 |
+| Partitions, also one-way and partial; lossy links; limited links; congestion of all hosts | 232; 49; 44; 117 |
+| Pauses; planned restarts; reloads; drains; maintenances | 88; 22; 44; 67; 20 |
+| Disks wiped; rolled back; with bit rot; failing; slow, throttled, hung or full | 50; 17; 10; 16; 39 |
+| Losses of etcd's data; rollbacks of its three data directories | 59; 39 |
+
+The counts omit rounds that failed: the stall below, and three faults of the harness itself. In one, the volatile disks' servers ended with the thread that
+had started them. In two, its stream decoder took a new field of the header for data, which looked like garbage in unwritten sectors. Those seeds passed afterwards.
+
+Two broken builds checked the harness, and each failed in its first round. Without `RWF_DSYNC`, reads never returned after the power losses. Without the
+stamp at a cut, `volume verify` found unequal copies. So neither reached the history checkers, which have only their unit tests for snapshots.
+
+The refactoring of the rules for destroying a copy (74b55512) and of the backoffs (517b0d86) was read, and no change of behaviour was found.
+
+### Findings in 0.5.0
+
+| Finding | Cause | Fix |
+|---|---|---|
+| **A clone lost its inherited blocks.** etcd is rolled back, unnoticed, to before a volume's first snapshot and its clone. `volume delete` of the parent then succeeded, in 3 of 3 runs. | A deletion proved the list of snapshots only if the record had one, and never with `--force`. An empty list is as unproven as any other. | cdd033b8 asks the members in every deletion. Its review by another model found the same gap in a flatten, fixed in 40af3eba. |
+| **Drains and locality copies stalled after `snapshot attach` or `detach`**, until something else changed the volume's record. | These commands change the record without a new `snapshots_version`. The owner kept its old revision, and refused every member change. | f9885d7f. Afterwards a drain finished after each of 20 commands, for attached, detached, prepared and just migrated volumes. |
+| **`volume salvage` failed** in 1 of 40 runs of a test. | Inferred from the logs: the owner's last commit point arrived between a member's report and the read of its tail. | d4b24190 surveys again. 200 of 200 runs passed. |
+
+The stall appeared in only one round, because most volumes change their owner every few seconds, which hides it. The simulator never attaches a snapshot.
+
+The first attempts at the loss failed, because a host noticed the rollback within a second: the creation of the clone's replicas had written its
+watermark. It took a clone in another zone, whose hosts stayed paused.
+
+A strict proof before every deletion was rejected. It needs three witnesses, and `--force` exists for volumes that have lost them.
+
+After an unnoticed rollback, a snapshot of a volume whose attachment etcd had lost was not acknowledged, and a clone of a deleted snapshot was refused.
+A failed `volume rollback` kept the content, and left its attachment.
+
+### Not covered in 0.5.0
+
+- The 50 ms pause and other timings, separate machines, power loss of etcd's disks, and volumes above about 50 MiB.
+- `min_durable_copies` was not sampled during relocations, and the deployment harness does not require a local copy.
+- Zones were only configured: no check tested where members are, and no whole zone was lost.
+- Stores were nearly full often enough to refuse snapshots, but nothing checked which volumes an allowance stops.
+- The random rollbacks of etcd were made while daemons ran, which normally notice them. An *unnoticed* one in the middle of a `snapshot` command was only reviewed in the code.
+- The upgrade used signals, not the package. Whether any I/O thread was saturated, and so sent on its workers, was not recorded.
+- Two losses remain after an unnoticed rollback of etcd, as [docs/clones.md](../docs/clones.md#limits) states: the operator first removes every clone that the old state lists,
+  or three of the parent's hosts are silent.
+
 ## Release 0.4.0
 
 The last commit checked is **9809d87**. Recorded histories on separate machines had 3.8 million successful requests,
