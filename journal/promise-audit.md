@@ -86,6 +86,8 @@ A failed `volume rollback` kept the content, and left its attachment.
 - The upgrade used signals, not the package. Whether any I/O thread was saturated, and so sent on its workers, was not recorded.
 - Two losses remain after an unnoticed rollback of etcd, as [docs/clones.md](../docs/clones.md#limits) states: the operator first removes every clone that the old state lists,
   or three of the parent's hosts are silent.
+- If every member was replaced since the old state, none answers the deletion's check. The reviewing model saw `volume delete` succeed in 3 of 4 such runs; the clone
+  was intact after the recovery in all 4.
 
 ## Release 0.4.0
 
