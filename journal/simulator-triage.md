@@ -48,3 +48,12 @@ Seeds reach the first case about once in 50,000. To test the exemption, a tempor
 of the unproven volumes: 126 exemptions in 1,000 seeds, and two failures. One was a snapshot read of the exempt volume, which is now exempt too.
 The other is a gap of the simulated operator that remains: with three hosts, one store rolled back and another wiped, it repeats the recovery
 and never discards the rolled-back store.
+
+## The 80,000 seeds of release 0.5.0
+
+Two seeds failed under the stricter checks. Neither lost data.
+
+| Seed | Violation | Cause | In |
+|---|---|---|---|
+| 36528 | No recovery | A host, a second store and etcd were lost. The operator accepted unproven data only once every host had been surveyed, which a lost host never is. It now waits only for hosts that can return. | Operator |
+| 69743 | No progress with three members | Two hosts had swapped addresses, and an injected lag of the owner's watch outlasted the faults. The check now starts after that update, as it does after a stalled connection. Its timeout is unchanged. | Check |

@@ -292,11 +292,14 @@ void MetadataLoss::permit_abandoning_lost_members() {
 // are lost.
 bool MetadataLoss::accept_current_attachments(const proto::RecoveryReport& report) {
   const size_t previous_count = accepted_volumes_.size();
+  const bool may_find_data = std::ranges::any_of(
+      report.unsurveyed_hosts(),
+      [this](const std::string& host) { return !cluster_.get_host(host).is_lost(); });
   for (const proto::RecoveryReport::UnprovenVolume& entry : report.unproven_volumes()) {
     const bool is_data_current = entry.missing_proof().is_data_current();
     ++environment_.counters[is_data_current ? "record: unproven attachment" : "record: unproven"];
     const MonitoredVolume& volume = cluster_.monitor.get_volume(entry.name());
-    if (is_partial_ || (!is_data_current && !report.unsurveyed_hosts().empty())) continue;
+    if (is_partial_ || (!is_data_current && may_find_data)) continue;
     if (!volume.ownership.is_fenced_by_command(AttachmentId(volume.record.attachment().id()))) {
       accepted_volumes_.insert(entry.name());
     } else if (!is_data_current && !volume.is_unrecoverable) {

@@ -91,9 +91,11 @@ bool Simulation::check_recovery() {
 }
 
 bool Simulation::check_progress() {
-  // A member is not usable while its connection is still stalled.
-  if (!run_for(environment_.fabric.find_last_arrival_time() - environment_.scheduler.get_time()))
-    return false;
+  // A member is not usable while a fault still stalls its connection, or the watch of its address.
+  Duration start_time = environment_.fabric.find_last_arrival_time();
+  for (const auto& host : cluster_.hosts)
+    start_time = std::max(start_time, host->get_key_values().get_last_update_time());
+  if (!run_for(start_time - environment_.scheduler.get_time())) return false;
   for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
     if (!converge_cluster()) return false;
     WriteOutcome outcome = write_with_three_members(*volume);

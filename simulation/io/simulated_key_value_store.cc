@@ -42,6 +42,8 @@ class SimulatedKeyValueStore::PrefixWatch final : public Watch {
   }
 
   void schedule_collection(Duration delay) {
+    client_.last_update_time_ =
+        std::max(client_.last_update_time_, client_.process_.get_scheduler().get_time() + delay);
     client_.process_.post(delay, lifetime_.guard([this] { collect_update(); }));
   }
 

@@ -48,6 +48,8 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   bool has_pending_put_delay() const { return !put_delays_.empty(); }
   // Reads, transactions and lease calls since construction.
   uint64_t get_request_count() const { return request_count_; }
+  // When the most delayed update of a watch leaves the service.
+  Duration get_last_update_time() const { return last_update_time_; }
   // True if a reply has shown the running process that etcd's revision has decreased.
   bool has_seen_rollback() const {
     return history_.has_seen_rollback && history_.crash_count == process_.get_crash_count();
@@ -72,6 +74,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   bool is_reachable_ = true;
   KeyValueService* stale_source_ = nullptr;
   uint64_t request_count_ = 0;
+  Duration last_update_time_{};
   std::map<std::string, Duration> put_delays_;
   ReplyHistory history_;
   Lifetime lifetime_;
