@@ -4,7 +4,7 @@ Each file gives the cause, the fix and its tests.
 
 ## Open
 
-The README's [known issues](../../README.md#known-issues) state these for users.
+The README's [known issues](../../README.md#known-issues) state the main ones for users.
 
 | Id | Trigger | Effect |
 |---|---|---|
@@ -15,6 +15,18 @@ The README's [known issues](../../README.md#known-issues) state these for users.
 | [G52](G52-removed-hosts-in-a-backup.md) | A recovery uses a backup from before a `host remove` that ran under 0.4.0 | That host needs `--lost` |
 | [P1](P1-limit-lengthens-pause.md), [P16](P10-copies-delay-guests.md) | An NBD volume outside libvirt has an I/O limit; many hosts copy on one disk | The pause can exceed 50 ms |
 | [P10](P10-copies-delay-guests.md) | A repair runs on a device that cannot serve both its guests and a quarter of `copy_rate_min` | Guests' requests are delayed |
+
+These have no report of their own:
+
+| Trigger | Effect |
+|---|---|
+| After an unnoticed rollback of etcd, every clone that the old state lists is deleted or flattened, or three of the parent's hosts are silent | A deletion of the parent destroys a clone's inherited blocks. See [the audit](../promise-audit.md#not-covered-in-050). |
+| The same rollback, after all members of a volume were replaced | `volume delete` passes its check for lost snapshots. The clone was intact after the recovery in 4 of 4 runs. |
+| An unpinned guest thread runs on a host without an idle core | It [waits behind real-time I/O threads](../send-offload.md#do-real-time-threads-starve-others). |
+| `volume salvage --to` gets more data than fits | It does not check that before it copies. |
+| `volume restore` runs on another machine than that of `--host` | It fails only after it has verified the whole chain. |
+| `snapshot send` | The event log shows it as `volume export`. |
+| One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
 
 ## All reports
 
