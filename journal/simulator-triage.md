@@ -57,3 +57,5 @@ Two seeds failed under the stricter checks. Neither lost data.
 |---|---|---|---|
 | 36528 | No recovery | A host, a second store and etcd were lost. The operator accepted unproven data only once every host had been surveyed, which a lost host never is. It now waits only for hosts that can return. | Operator |
 | 69743 | No progress with three members | Two hosts had swapped addresses, and an injected lag of the owner's watch outlasted the faults. The check now starts after that update, as it does after a stalled connection. Its timeout is unchanged. | Check |
+
+A reviewer accepted both changes, and noted that a run with a lost host can now also reach the exemption of a volume whose only record names a fenced attachment.
