@@ -68,7 +68,7 @@ these files name are language models.
 - [overfull-cluster](overfull-cluster.md): A cluster that is fuller than the sizing rule allows.
 - [fleet-simulation](fleet-simulation.md): The first, accelerated fleet simulation.
 - [patch-cycles](patch-cycles.md): Its replacement: patch cycles on a virtual clock.
-- [real-fleet](real-fleet.md): Runs with 600 real daemons.
+- [real-fleet](real-fleet.md): Runs with 600 and 1,800 real daemons.
 
 ## Metadata, backup and recovery
 

@@ -39,3 +39,14 @@ The phase `after` starts when the local copy is complete, so it can include the 
 run. The likely cause is that copies saturate the link, which is a user-space process with an unbounded queue; that was not isolated.
 
 The kernel had no `netem`. wirefilter between two pipes lost its framing under load, so the rig connects it to two VDE sockets.
+
+## Separate machines
+
+The question was whether, with a disk for each host and real round trips, the copy controller keeps the guest's p99, and whether writes recover after a move.
+[docs/zones.md](../docs/zones.md#measured) has the set-up and the result. Both hold for the p99, but the machines' own p99 of 13 to 15 ms would hide a small effect.
+
+- The controller held every copy to a new host in the other zone at about 8 MiB/s, the eighth of `copy_rate_min` that it leaves an overloaded device. A first move of 1 GiB was therefore 60% local after 70 s,
+  and I repeated it with 96 MiB. A drain of 1 GiB within the zone took 41 s. I did not find out why it saw an overload; the noisy baseline is my guess.
+- The write p50 was 3.6 ms before the move and 6.4 ms over the 60 s after it, of which 22 s had far members. Seconds have no p50 in the output, so I cannot say whether it recovered.
+- No device was loaded to 80%.
+- Two `volume verify` commands that overlapped the replacement of copies named only two hosts. I assume that the third was removed meanwhile.
