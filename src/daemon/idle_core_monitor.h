@@ -11,8 +11,8 @@ namespace remora {
 // Performs no I/O.
 class IdleCoreMonitor {
  public:
-  static constexpr int kStartIdlePercent = 70;
-  static constexpr int kStopIdlePercent = 60;
+  static constexpr int kStartIdlePercent = 55;
+  static constexpr int kStopIdlePercent = 50;
 
   explicit IdleCoreMonitor(CoreSet cores) : cores_(std::move(cores)) {}
 
