@@ -43,3 +43,12 @@ They have polling, but still real-time priority outside it. The newer build also
 Two further runs after the change had 14,500 and 15,000 at depth 1, 47,800 and 48,700 at depth 8, and 46,700 and 106,000 at depth 128.
 20,000 independent writes/s beside 5,000 reads/s cost 109 to 130 µs per write, so they start no polling. The target of 60 is missed.
 1,000 requests/s cost their host 0.17 to 0.19 cores, against 0.23 before and a target of 0.1.
+
+## Open loops poll too
+
+The claim that a database needs no polling was wrong for its tail. On an idle VM with tmpfs, in three alternating runs, the shape `small` had a write p99 of 0.82 ms before the drain and 1.52 during it.
+Release 0.4.1, which always polled, had 0.35 and 0.66. The shape `large` had 0.76 and 1.51, against 0.46 and 0.66. The cause was not traced.
+
+On an idle host, a thread now also polls while its handlers took 20% of the last 100 ms. That spends cores that no guest uses, and at most quintuples the thread's CPU time.
+The threshold is untuned. It lies between the load of a guest at 1,000 requests/s and that of a database's members. Idle pollers of vhost-user-blk count as handlers, so a thread with many
+such guests may keep polling until it has fewer than 2,000 events a second. [performance.md](../docs/performance.md) has the current figures.

@@ -33,4 +33,28 @@ class PollingPolicy {
   Instant credit_end_time_;
 };
 
+// Detects that a thread's handlers took at least `min_percent` of the last complete window.
+class HighLoadDetector {
+ public:
+  static constexpr Duration kWindowDuration = 100ms;
+
+  explicit HighLoadDetector(int min_percent) : min_percent_(min_percent) {}
+
+  // `busy_duration` is the total duration of the handlers until `now`.
+  bool has_high_load(Instant now, Duration busy_duration) {
+    if (const Duration elapsed_time = now - start_time_; elapsed_time >= kWindowDuration) {
+      has_high_load_ = busy_duration - start_busy_duration_ >= elapsed_time / 100 * min_percent_;
+      start_time_ = now;
+      start_busy_duration_ = busy_duration;
+    }
+    return has_high_load_;
+  }
+
+ private:
+  int min_percent_;
+  Instant start_time_;  // Of the current window.
+  Duration start_busy_duration_{};
+  bool has_high_load_ = false;
+};
+
 }  // namespace remora

@@ -39,5 +39,15 @@ TEST_F(PollingPolicyTest, StopsPollingOnceEventsAreRare) {
   EXPECT_FALSE(policy.should_poll(now));
 }
 
+TEST(HighLoadDetectorTest, ReportsTheLastCompleteWindow) {
+  HighLoadDetector detector(20);
+  EXPECT_FALSE(detector.has_high_load(Instant(99ms), 20ms));
+  EXPECT_TRUE(detector.has_high_load(Instant(100ms), 20ms));
+  EXPECT_TRUE(detector.has_high_load(Instant(199ms), 20ms));
+  EXPECT_FALSE(detector.has_high_load(Instant(200ms), 39ms));
+  // A sleep extends the window.
+  EXPECT_FALSE(detector.has_high_load(Instant(1200ms), 139ms));
+}
+
 }  // namespace
 }  // namespace remora

@@ -53,6 +53,7 @@ Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescri
       scheduling_mode_(options.scheduling_mode),
       has_workers_(options.has_workers),
       polling_policy_(kPollDuration),
+      load_detector_(options.min_polling_load_percent),
       stall_detector_(*this, options.name, options.stall_threshold),
       workers_("reactor-worker", /*max_thread_count=*/3,
                scheduling_mode_ == SchedulingMode::kNormal ? WorkerPool::Priority::kNormal
@@ -212,7 +213,9 @@ bool Reactor::prepare_wait() {
   if (now - last_idle_time_ > kHugePageBusyDuration) Buffer::use_huge_pages();
   const bool has_idle_cores = has_idle_cores_;
   if (priority_) priority_->set_suspended(has_idle_cores);
-  const bool is_requested = is_polling_requested(now) && has_idle_cores;
+  const bool is_requested =
+      (is_polling_requested(now) || load_detector_.has_high_load(now, get_busy_duration())) &&
+      has_idle_cores;
   if (is_busy && (is_requested || scheduling_mode_ == SchedulingMode::kReservedCore)) {
     // An iteration that handled events is followed by a check for more, without a yield.
     if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();

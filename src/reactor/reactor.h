@@ -37,6 +37,8 @@ struct ReactorOptions {
   // An iteration whose handlers take longer is a stall.
   Duration stall_threshold = 2ms;
   bool has_workers = true;  // See IoLoop::has_workers().
+  // With idle cores, the thread polls if its handlers take this share of the time.
+  int min_polling_load_percent = 20;
 };
 
 // One iteration handles pollers, ready descriptors, expired timers, deferred callbacks until none
@@ -58,7 +60,8 @@ class Reactor final : public IoLoop {
   // have posted to other reactors.
   bool drop_callbacks();
   // With idle cores, a thread on shared ones has no real-time priority, with which it would
-  // take a busy core beside them. It then polls while it gets PollingRequests. Thread-safe.
+  // take a busy core beside them. It then polls while it gets PollingRequests or has a high load.
+  // Thread-safe.
   void set_idle_cores(bool has_idle_cores) { has_idle_cores_ = has_idle_cores; }
   // The total duration of its handlers. Thread-safe.
   Duration get_busy_duration() const { return stall_detector_.get_busy_duration(); }
@@ -132,6 +135,7 @@ class Reactor final : public IoLoop {
   std::optional<ElevatedPriority> priority_;  // During run().
   Duration pause_busy_duration_{};            // get_busy_duration() when the pause interval began.
   PollingPolicy polling_policy_;
+  HighLoadDetector load_detector_;
   uint64_t polling_request_count_ = 0;  // The thread's, at the last iteration.
   Instant polling_end_time_;            // Of the last of those requests.
   StallDetector stall_detector_;

@@ -68,7 +68,7 @@ TEST(SharedCoreReactorTest, HasRealTimePriorityOnlyWithoutIdleCores) {
   }
 }
 
-TEST(SharedCoreReactorTest, PollsOnlyOnRequestAndWithIdleCores) {
+TEST(SharedCoreReactorTest, PollsOnlyWithIdleCoresAndOnRequestOrUnderHighLoad) {
   struct Source final : Reactor::Poller {
     bool poll() override { return prepare_sleep() && ++poll_count > 0; }
     bool prepare_sleep() override {
@@ -78,8 +78,10 @@ TEST(SharedCoreReactorTest, PollsOnlyOnRequestAndWithIdleCores) {
     int request_count = 0;
     int poll_count = 0;
   };
-  for (const auto& [has_idle_cores, request_count] : {std::pair(true, 0), {false, 1}, {true, 1}}) {
-    const auto reactor = *Reactor::create({.scheduling_mode = SchedulingMode::kSharedCore});
+  for (const auto& [has_idle_cores, request_count, has_high_load] :
+       {std::tuple(true, 0, false), {false, 1, true}, {true, 1, false}, {true, 0, true}}) {
+    const auto reactor = *Reactor::create({.scheduling_mode = SchedulingMode::kSharedCore,
+                                           .min_polling_load_percent = has_high_load ? 0 : 1000});
     run_for(*reactor, 0s);
     reactor->set_idle_cores(has_idle_cores);
     Source source;
@@ -87,7 +89,7 @@ TEST(SharedCoreReactorTest, PollsOnlyOnRequestAndWithIdleCores) {
     reactor->add_poller(source);
     ASSERT_TRUE(run_until(*reactor, [&] { return reactor->get_iteration_count() > 10'000; }));
     reactor->remove_poller(source);
-    EXPECT_EQ(source.poll_count > 5000, has_idle_cores && request_count > 0);
+    EXPECT_EQ(source.poll_count > 5000, has_idle_cores && (request_count > 0 || has_high_load));
   }
 }
 
