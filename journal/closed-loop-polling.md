@@ -25,8 +25,8 @@ A closed loop replaces each completed request, so the peaks of the number in fli
 The detector needs no clock. In its test it accepts over 90% of the windows at depths 1 to 32, and under 0.1% of those of Poisson arrivals. A guest with
 evenly spaced requests, or one that overloads the host, also looks closed. That costs only idle cores.
 
-A host is idle while 60 to 70% of its daemon's cores are, by `/proc/stat`. After a sudden load, the threads regain their priority within half a second.
-The thresholds are untuned: loads between 10 and 40% were not measured.
+At first a host was idle while 60 to 70% of its daemon's cores were, by `/proc/stat`. After a sudden load, the threads regain their priority within half a second.
+Those thresholds were untuned; see [the last section](#real-time-priority-beside-idle-cores).
 
 ## Results
 
@@ -52,3 +52,25 @@ Release 0.4.1, which always polled, had 0.35 and 0.66. The shape `large` had 0.7
 On an idle host, a thread now also polls while its handlers took 20% of the last 100 ms. That spends cores that no guest uses, and at most quintuples the thread's CPU time.
 The threshold is untuned. It lies between the load of a guest at 1,000 requests/s and that of a database's members. Idle pollers of vhost-user-blk count as handlers, so a thread with many
 such guests may keep polling until it has fewer than 2,000 events a second. [performance.md](../docs/performance.md) has the current figures.
+
+One pair of runs of `small` on the development machine: the write p99 before and during the drain fell from 0.52 and 0.70 ms to 0.35 and 0.48. The owner's daemon went from 1.4 to 2.3 cores,
+and each other copy's from 0.5 to 1.1.
+
+## Real-time priority beside idle cores
+
+The shape `busy` had a write p99 of about 40 ms, against 2 to 4 in 0.4.1. Its daemons and generator leave 59% of 32 cores idle, so the hosts counted as busy.
+One run each on the development machine, with the drain cut off after 4 or 8 s; write p99 in ms:
+
+| Variant | Before the drain | During it | The generator's lateness p99, during |
+|---|---|---|---|
+| Busy below 60% idle | 240 | 53 | 2.6 |
+| Without the send workers | 40 | 33 | 2.1 |
+| Without the pauses near the budget | 85 | 20 | 4.1 |
+| Without `CAP_SYS_NICE` | 4.2 | 4.8 | 0.02 |
+| **Busy below 50% idle, idle from 55%** | 2.7 | 12 | 2.5 |
+| The same, and open loops poll | 2.8 | 14 | 2.5 |
+
+My first guess was the pauses, which cap a saturated thread; removing them did not end the stalls. The two variants in the middle were one-line edits.
+The priority itself is the cause. The lateness suggests that a real-time thread takes the core of the client that woke it although others are idle, but I did not trace that.
+With the new thresholds, all I/O threads of `real` still had `SCHED_RR` in each sample of its drain. `busy` still regresses: its drain probably takes the idle share below 50%,
+and its read p99 before the drain is 16 ms without any priority. A better criterion would be the time that an I/O thread waits for a core.

@@ -11,7 +11,7 @@ TEST(IdleCoreMonitorTest, JudgesOnlyItsCoresWithHysteresis) {
   int busy_count = 0;
   int idle_count = 0;
   for (const auto& [idle_percent, expected] :
-       {std::pair(65, false), {75, true}, {65, true}, {55, false}, {65, false}}) {
+       {std::pair(52, false), {58, true}, {52, true}, {47, false}, {52, false}}) {
     busy_count += 100 - idle_percent;
     idle_count += idle_percent;
     EXPECT_EQ(monitor.has_idle_cores(
