@@ -148,6 +148,7 @@ these files name are language models.
 - [baseline](baseline.md): The first complete version's figures.
 - [benchmark-shapes](benchmark-shapes.md): Drains of large volumes and full hosts.
 - [real-host-benchmark](real-host-benchmark.md): A drain with dense data, a cold map and busy guests.
+- [release-figures](release-figures.md): The commits and runs behind the figures of 0.5.0, and earlier figures.
 - [load-generator](load-generator.md): The load generator's own limit.
 - [read-checker](read-checker.md): Checking every read while timing.
 

@@ -55,7 +55,7 @@ A random read then costs 2.9 to 4.4 device reads, one of them for data. The revi
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#the-shape-real) has all measures. These are the runs' write p99s across the drain, in ms.
+[release-figures.md](release-figures.md#earlier-figures) has all measures. These are the runs' write p99s across the drain, in ms.
 Every floor was between 0.17 and 0.22, and every read was correct.
 
 | Row | Build | Runs |

@@ -75,7 +75,7 @@ Three measurements misled:
 - On the rig every batch was cheap to sync. On a virtual disk with ext4, writes use 16 threads, and each synced write occupies one for a whole flush.
   Two thin clusters fell 5 and 20 s behind, on a disk that others also used. A batch of more than 16 writes now has one sync. Its gain alone was not measured.
 
-Against a fresh store, the peak is 0.5 and the p99 one to four times; docs/performance.md has the table. A recycled write is a device request of its own,
+Against a fresh store, the peak is 0.5 and the p99 one to four times; [release-figures.md](release-figures.md#a-full-store) has the table. A recycled write is a device request of its own,
 where a fresh store sends one for a whole batch, and that should explain the peak. The p99 varied more between runs than between designs, and was not traced.
 
 Adjacent extents of a batch are one request. That gain was not measured alone either.

@@ -1,0 +1,198 @@
+# The figures of release 0.5.0
+
+[docs/performance.md](../docs/performance.md) has the results. Each commit ran on its own 32-core AMD EPYC VM with Linux 6.18.
+Release 0.4.1 is fafb015 with the patch for a cold map, and the baseline is 552f9550. One generator drove all builds of a sitting.
+
+| Commit | Rows |
+|---|---|
+| 60601e56 | `real` alternately with 0.4.1, two runs on reserved cores, `small` and `large` |
+| 40af3eba, with the balancer paused during the set-up | `real`, `host`, `busy`, and one run at 0.1% loss |
+| 49272086 | Everything else |
+
+## Findings
+
+- **All four older shapes regressed.** In `busy` the p99 is 38 and 76 ms before the drain, against 2.0 and 2.2, so copies of the drain are not the cause. It was not traced.
+  A run without `CAP_SYS_NICE` had 361 ms, but 3.7 cores of steal. `small` without aging had 1.43 against 0.64 ms in one pair, so aging does not explain that shape.
+  Polling on an idle host was proposed for it, and was not timed.
+- **Sending on workers** (3daf6bb7) lies between the first two commits. `real` had 1.22 and 1.16 ms at 180 µs per write without it, and 1.31, 1.10 and 0.93 ms at
+  212 µs with it, on another VM. The cost is clear, and the gain is within the range. `busy` and `host` were measured only with it.
+- **Two runs were discarded**, because the database's copies had moved before the drain. One (1.34 ms) was local after 1.5 s, and one on reserved cores (0.73 ms)
+  found one of its stores empty. The likely cause is the balancer's relief of stores that grow fast, so `bench.real` now pauses copies until the timed steps. The next four drains were valid.
+- **The first 13 minutes on the third VM had up to 6.7 cores of steal.** `real` with uniform writes and over vhost-user-blk both failed during aging, when a host answered
+  a request for metrics with status 503. Eight databases did not finish in 97 s. Whether steal alone caused these three is unknown. The comparison with Ceph and the peaks are from that period.
+- A drain of `small` on thin stores on the disk did not finish in 119 s, set-up included, with 0.1 cores of steal. On preallocated stores it took 53 s.
+- With 64 hosts, the p99 before the drains is 22 ms, where 0.4 had 1.1 to 2.0 on another VM.
+
+## Earlier figures
+
+The page on performance had these before. Unless stated they are from release 0.4.0, and a range is of three runs.
+
+### The shape `real`
+
+Development builds of 0.5.0, one run each, in ms. They predate the [pauses near the real-time limit](../docs/cores.md#shared-cores), which were not timed on an idle machine.
+They did not alternate with 0.4.1, and the rig has since let writes to a file run in parallel.
+
+| Run | Write p99 before | **Across the drain** | p50 | p99.9 | Read p99 | Copy, MiB/s |
+|---|---|---|---|---|---|---|
+| Shared cores | 2.2 | **3.0** | 0.54 | 4.9 | 3.5 | 82 |
+| Shared cores, `--scale 0.5` | 2.7 | **3.8** | 0.60 | 7.2 | 4.5 | 66 |
+| `--reserved-cores 2 --scale 0.5` | 0.63 | **0.85** | 0.34 | 1.3 | 1.2 | 64 |
+
+The floor's p99 was 0.24 to 0.25 in the last two. The slowest writes [wait for the volume's thread](volume-thread.md).
+
+Release 0.4.1 under [`bench.real`](../docs/bench.md#benchreal), on an idle 32-core AMD EPYC VM: shared cores, skewed writes, NBD. The devices are
+modelled in memory, so this is no durability result. `cold` and `real` use the release with the patch that scales RocksDB's cache.
+Times are in ms, and are across the drain unless stated.
+
+| | `none` | `dense` | `cold` | `busy` | **`real`** |
+|---|---|---|---|---|---|
+| **Write p99** | 0.89 (0.78 to 1.3) | 0.81 (0.80 to 0.84) | 1.2 (0.84 to 1.8) | 5.0 (4.8 to 5.1) | **14,400 (13,800 to 18,500)** |
+| The floor's p99 | 0.20 | 0.20 | 0.20 | 0.19 | 0.20 |
+| **Ratio to the floor** | 4.5 | 4.0 | 6.5 | 26 | **77,000** |
+| Write p99 before | 0.52 | 0.53 | 0.76 | 4.1 | 255 (102 to 375) |
+| Write p50 | 0.35 | 0.35 | 0.42 | 0.92 | 6,100 |
+| Write p99.9 | 2.8 | 1.6 | 3.3 | 6.8 | 14,600 |
+| Longest write | 3.8 | 6.3 | 5.0 | 8.8 | 14,600 |
+| Worst one-second p99 | 2.8 | 3.4 | 2.9 | 6.0 | 14,600 |
+| Completed writes/s | 20,000 | 20,100 | 20,000 | 20,000 | 16,900 (16,600 to 17,400) |
+| Read p99 | 1.1 | 1.0 | 14 (13 to 16) | 5.5 | 14,500 |
+| Source neighbours' write p99 | 2.8 | 2.8 | 3.1 | 4.4 | 7.6 |
+| Pause | 3.7 | 3.9 | 5.0 | 6.0 | 72 (72 to 96) |
+| Time until reads are local, s | 8.9 | 32 | 12 | 14 | 100 (91 to 110) |
+| Copy, MiB/s | 104 | 86 | 74 | 63 | 25 (23 to 28) |
+| CPU per write before, three hosts, µs | 303 | 323 | 382 | 165 | 386 |
+| Cores, all daemons | 11.6 | 11.6 | 15.0 | 5.7 | 10.6 |
+| Device reads per random read | 1.0 | 1.0 | 1.8 | 1.0 | 3.7 |
+
+Each cell is the median of three runs. The database has 3 GiB in `dense` and `real`, and otherwise 1 GiB.
+
+| Variant of `real` | Runs | Write p99, ms | Completed writes/s | Copy, MiB/s |
+|---|---|---|---|---|
+| 0.4.1, `--reserved-cores 2` | 2 | 1,240 and 1,420 | 19,500 and 19,200 | 72 and 70 |
+| 0.4.1 without the patch, so that RocksDB caches the map | 1 | 359 | 20,000 | 57 |
+
+Uniform writes and vhost-user-blk were not measured.
+
+#### The rig
+
+`bench.real --rows device`; the median of three runs. The network's round trip is 21 µs.
+
+| Request | p50, µs | p99, µs |
+|---|---|---|
+| Synced 8 KiB write | 19 | 23 |
+| 4 KiB read through io_uring | 82 | 96 |
+| The same beside 400 MiB/s of writes | 84 | 383 |
+| The same beside 2 GiB/s of writes | 100 | 416 |
+| `pread()`, as the map uses, with the thread's wake-up | 114 | 146 |
+
+A device peaks at 225,000 reads/s and 2.7 GiB/s of writes. Its one server thread does not reach the model's 500,000 and 3.
+
+### A full store
+
+`bench.real --rows store-fresh,store-80,store-88 --scale 0.15 --write-rate 6000 --duration 2` on 8 cores of a shared VM, with modelled devices.
+Each cell is the range of two runs. Times are noisy, and one core serves all six devices, which limits the peaks.
+
+| | Fresh | 80% full, aged | 88% | Target at 80% |
+|---|---|---|---|---|
+| Write p99, uniform, ms | 0.73 to 1.6 | 4.8 to 5.1 | 1.8 to 3.3 | 1.25 times fresh: **missed** |
+| The same, Zipf | 0.97 to 1.3 | 2.0 to 2.3 | 1.1 to 1.3 | |
+| Peak 4 KiB writes/s | 46,000 to 50,000 | 23,000 to 25,000 | 22,000 to 23,000 | 0.6 times fresh: **missed** |
+| Peak 128 KiB writes/s, after those | 3,500 to 4,000 | 570 to 640 | 420 to 460 | |
+| Peak random reads/s | 61,000 to 73,000 | 55,000 to 58,000 | 52,000 to 53,000 | 0.7 times fresh |
+| Device reads per random read | 1 | 1.92 | 1.92 | 2 |
+| Device reads per sequential MiB | 8 | 200 to 240 | 190 to 250 | 16: **missed** |
+| Device bytes per guest byte, uniform, map included | 1.7 to 1.8 | 1.7 to 1.8 | 1.9 to 2.0 | 3.7; 2 for Zipf, which measures 1.7 |
+| Map CPU per write, µs, uniform | 2.3 to 2.7 | 20 to 30 | 23 to 26 | 20: **missed** at this rate |
+| Remote reads beside writes | 0 | 0 | Under 0.1% | Under 1% |
+
+One full-size run at 80% on 32 cores, with 20,000 writes/s, had 1.5 device bytes per guest byte and 5 µs of map CPU per write. [The journal](recycling.md) compares cleaning.
+
+### The main job
+
+Each database sends 20,000 writes/s. Times are in ms. Guests switch over by their first write, except in one run of `busy`.
+
+| Shape | Write p99 before | **Across the drain** | Read p99 across it | Longest pause | Drain, s | All copies, MiB/s | Cores, all daemons |
+|---|---|---|---|---|---|---|---|
+| Memory, `small` | 0.25 (0.21 to 0.31) | **0.36** (0.35 to 0.53) | 0.39 | 2.3 | 1.4 | 920 (370 to 920) | 13 |
+| Memory, `large` | 0.50 (0.19 to 0.73) | **1.2** (0.34 to 1.8) | 1.4 | 3.8 | 2.8 | 600 (210 to 780) | 12 |
+| The same load on 1 GiB | 0.26 (0.21 to 0.82) | **0.45** (0.38 to 1.8) | 0.60 | 3.9 | 2.6 | 460 (190 to 1,120) | 12 |
+| Memory, `host` | 0.95 (0.90 to 1.2) | **0.92** (0.87 to 1.2) | 0.96 | 9.7 | 18 | 590 | 14 |
+| Memory, `busy` | 1.3 (1.2 to 1.9) | **2.1** (1.8 to 5.3) | 1.5 | 7.9 | 36 | 350 | 17 |
+| Disk, `large` | 5.5 (1.6 to 40) | **13** (4.1 to 63) | 4.5 | 5.1 | 17 | 93 | 11 |
+| The same load on 1 GiB | 8.4 (6.8 to 15) | **25** (16 to 51) | 15 | 9.2 | 8.0 | 146 | 11 |
+
+Beside the runs on disk, the floor's p99 was 1.5 ms (1.3 to 5.3). Without a drain, three hosts on that disk have a p99 of 0.75 ms
+(0.73 to 0.84), and 3.1 ms (2.6 to 3.8) while thin stores grow. Five thin stores did not sustain `large` on it.
+
+![Write latency and locality over a drain of `large` in memory](../docs/drain.svg)
+
+Apart from the shape `real`, the other figures on this page are from 0.4.0. These compare the releases with the first command above, in alternating runs on an otherwise idle VM:
+
+| Memory, `large` | Write p99 before | Across the drain | Longest pause | Drain, s |
+|---|---|---|---|---|
+| 0.4.0 | 0.41 (0.35 to 0.44) | 0.72 (0.67 to 1.5) | 3.2 (2.9 to 5.4) | 3.4 (2.8 to 5.1) |
+| 0.4.1 | 0.45 (0.38 to 0.82) | 0.80 (0.79 to 0.87) | 2.2 (2.2 to 4.2) | 4.2 (3.4 to 5.7) |
+
+### Migration pause
+
+From the guest's stop until its first write has completed on the destination. A command's start, about 7 ms, is included.
+Each cell has the p50 and the maximum, in ms. The goal is 50.
+
+| Condition | First write | Prepared `migrate` | Unprepared `migrate` |
+|---|---|---|---|
+| Memory, 20,000 writes/s, 30 migrations | 2.0; 3.2 | 10; 14 | 10; 13 |
+| Memory, 48 VMs at once, four times | 6.8; 11 | 19; 45 | 24; 41 |
+| Separate machines, 5 ms round trip, 30 migrations | 22; 31 | 45; **65** | **56; 68** |
+| The same, with etcd's disk at 100 IOPS | 25; 34 | 46; **62** | **62; 83** |
+
+The [libvirt hook](../docs/qemu.md) uses the first column.
+
+Beside writers that saturate a link of 1 Gbit/s, a switchover takes at most 33 ms. At 1% packet loss it takes at most 7 ms. Both are from
+[`bench.bad_links`](../docs/bench.md#benchbad_links) on tmpfs; [the journal](bad-links.md) has the runs.
+
+### Work on large volumes
+
+In memory. Each cell has the duration, a daemon's peak memory, and a neighbour's slowest request, whose goal is 10 ms.
+In a drain, that includes the neighbour's own `volume migrate`. An empty cell was not measured.
+
+| Work | 500 GiB | 5 TiB |
+|---|---|---|
+| Drain | 2.3 s, 370 MiB, 14 ms | 6.3 s, 551 MiB, 12 ms |
+| Planned restart with 48 volumes | 0.6 s, 394 MiB, 5.1 ms | |
+| Catch-up after 60 s, or 10 s at 5 TiB | 2.3 s, 321 MiB, 3.2 ms | 1.0 s, 477 MiB, 1.1 ms |
+| Unaligned discards | 4.9 s, 303 MiB, 10 ms (6.5 to 13) | |
+| 64 reads of 32 MiB | 4.4 s, 344 MiB, 11 ms (3.7 to 11) | |
+| 20 times `volume show` | 2.4 s, 259 MiB, 1.3 ms | |
+| A spare's trim | 2.3 s, 269 MiB, 3.1 ms | |
+| Deleting 48 volumes | 1.0 s, 426 MiB, 3.3 ms | |
+
+### Throughput and sharing
+
+| In memory, over vhost-user-blk | Default threads | One I/O thread | Goal |
+|---|---|---|---|
+| One database's write p99, ms | 0.18 | 0.24 | 0.25 |
+| Databases on a host, each with a p99 under 1 ms | 6 | | 8 |
+| One volume, 4 KiB writes/s | 267,000 | 170,000 | |
+| The same beside light neighbours | 149,000 | 145,000 | 200,000 |
+| Eight volumes on four devices | 378,000 | 106,000 | 400,000 |
+| CPU per write of one volume, on all hosts, with polling, µs | 23 | 27 | 12 without polling |
+| A host with 48 idle volumes, % of a core | 1.9 | 1.1 | 2 |
+
+Beside a volume that saturates the host over NBD, with requests of 512 B to 1 MiB, a quiet one's write p99 is 0.9 to 2.9 times its own,
+and at most 1.3 ms. The goal is 1.5 times.
+
+Beside an export of its volume, a database's write p99 is 0.44 ms (0.41 to 0.58), against 0.42 (0.40 to 0.47) alone.
+
+### Faults during a drain
+
+`remora-bench fault --shape busy --neighbour-size 100GiB`, in memory, one run of each fault. The longest request is that of any
+guest outside switchovers; its goal is 20 ms. The goals of the other columns are 1 ms and 1.2.
+
+| Fault | Longest request, ms | The databases' write p99 in the next 10 s, ms | That in the repair, over before |
+|---|---|---|---|
+| None | 19 | 1.5 | 0.55 |
+| A member is killed, paused or wiped | 20 to 29 | 3.2 to 5.3 | 0.87 to 1.2 |
+| A member's disk is slow, throttled, hung, full or failed | 24 to 44 | 2.5 to 3.9 | 0.53 to 1.5 |
+| The owner's disk is slow, throttled, hung or full | 20 to 49 | 2.1 to 6.3 | 0.79 to 1.6 |
+
+After a failure of the owner's disk, guests continued, but one volume did not have exactly three complete copies within 150 s.
