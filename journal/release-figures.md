@@ -7,17 +7,27 @@ Release 0.4.1 is fafb015 with the patch for a cold map, and the baseline is 552f
 |---|---|
 | 60601e56 | `real` alternately with 0.4.1, two runs on reserved cores, `small` and `large` |
 | 40af3eba, with the balancer paused during the set-up | `real`, `host`, `busy`, and one run at 0.1% loss |
-| 49272086 | Everything else |
+| 49272086 | All other drivers, and the third run on reserved cores |
+| **8f265e73, the release's code** | `real` twice, around one run of 0.4.1; `small` three times, `large` twice, `host` and `busy` once |
 
 ## Findings
 
-- **All four older shapes regressed.** In `busy` the p99 is 38 and 76 ms before the drain, against 2.0 and 2.2, so copies of the drain are not the cause. It was not traced.
-  A run without `CAP_SYS_NICE` had 361 ms, but 3.7 cores of steal. `small` without aging had 1.43 against 0.64 ms in one pair, so aging does not explain that shape.
-  Polling on an idle host was proposed for it, and was not timed.
+- **All four older shapes had regressed.** [Polling for open loops, and real-time priority only from half of the cores](closed-loop-polling.md), repaired three of them.
+  The two changes were timed only together here. Write p99 across the drain, in ms:
+
+  | Shape | 0.4.1 | 60601e56 or 40af3eba | 8f265e73 |
+  |---|---|---|---|
+  | `small` | 0.66, 0.75, 0.63; 0.60 beside 8f265e73 | 1.17, 1.66, 1.52 | 0.68, 1.20, 0.75 |
+  | `large` | 0.66, 0.56, 0.74 | 1.54, 1.51, 1.23 | 0.86, 0.74 |
+  | `host` | 0.85, 0.90, 1.06 | 2.69, 2.00 | 0.93 |
+  | `busy` | 2.2, 3.9 | 36, 42 | 29 |
+  | `busy`, before the drain | 2.0, 2.2 | 38, 76 | 1.0 |
+
+  `small` without aging had 1.43 against 0.64 ms in one pair, so aging was not the cause. A run of `busy` without `CAP_SYS_NICE` had 3.7 cores of steal, and shows nothing.
 - **Sending on workers** (3daf6bb7) lies between the first two commits. `real` had 1.22 and 1.16 ms at 180 µs per write without it, and 1.31, 1.10 and 0.93 ms at
-  212 µs with it, on another VM. The cost is clear, and the gain is within the range. `busy` and `host` were measured only with it.
+  212 µs with it, on another VM. The cost is clear, and the gain is within the range. `busy` and `host` were measured here only with it.
 - **Two runs were discarded**, because the database's copies had moved before the drain. One (1.34 ms) was local after 1.5 s, and one on reserved cores (0.73 ms)
-  found one of its stores empty. The likely cause is the balancer's relief of stores that grow fast, so `bench.real` now pauses copies until the timed steps. The next four drains were valid.
+  found one of its stores empty. The likely cause is the balancer's relief of stores that grow fast, so `bench.real` now pauses copies until the timed steps. All later drains were valid.
 - **The first 13 minutes on the third VM had up to 6.7 cores of steal.** `real` with uniform writes and over vhost-user-blk both failed during aging, when a host answered
   a request for metrics with status 503. Eight databases did not finish in 97 s. Whether steal alone caused these three is unknown. The comparison with Ceph and the peaks are from that period.
 - A drain of `small` on thin stores on the disk did not finish in 119 s, set-up included, with 0.1 cores of steal. On preallocated stores it took 53 s.
