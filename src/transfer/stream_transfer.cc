@@ -151,7 +151,7 @@ absl::Status send_stream(PlacementClient& client, const proto::SnapshotName& sna
 absl::StatusOr<backup::StreamHeader> receive_stream(PlacementClient& client,
                                                     const ImageArguments& target,
                                                     backup::StreamReader& stream) {
-  REMORA_ASSIGN_OR_RETURN(const auto header, stream.read_header());
+  REMORA_ASSIGN_OR_RETURN(auto header, stream.read_header());
   REMORA_RETURN_IF_ERROR(Receiver(client, target, stream, header).receive_stream());
   return header;
 }
