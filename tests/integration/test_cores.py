@@ -128,9 +128,10 @@ def test_status_reports_a_thread_that_shares_its_reserved_core():
             return [condition["message"] for condition in cluster.run("status")["conditions"]
                     if (condition["code"], condition["subject"]) == ("core_wait", "host host0")]
 
-        with subprocess.Popen(["taskset", "-c", str(CORES[0]), "sha1sum", "/dev/zero"]) as process:
-            try:
-                (message,) = wait_until(read_and_list_messages, description="`core_wait`")
-            finally:
-                process.kill()
+        # Beside one process, a thread with few requests can get the core at each wake-up.
+        with contextlib.ExitStack() as stack:
+            for _ in range(8):
+                command = ["taskset", "-c", str(CORES[0]), "sha1sum", "/dev/zero"]
+                stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+            (message,) = wait_until(read_and_list_messages, description="`core_wait`")
         assert "io0 waited" in message and f"reserved_cores={CORES[0]}" in message
