@@ -153,7 +153,11 @@ bool DurabilityChecker::is_epoch_stored(Epoch epoch) const {
 }
 
 bool DurabilityChecker::is_durable(const RecordHeader& header, ChunkIndex chunk) {
-  if (!is_epoch_stored(header.epoch)) return false;
+  const auto has_reused_sequence = [&](const auto& entry) {
+    return entry.first > header.epoch && entry.second <= header.sequence;
+  };
+  if (!is_epoch_stored(header.epoch) || std::ranges::any_of(first_sequences_, has_reused_sequence))
+    return false;
   std::set<std::string_view> hosts;
   std::set<ReplicaId> holders;
   for (const proto::Member& member : record_.members()) {

@@ -328,8 +328,6 @@ void Attachment::execute_effect(ProbeSuccessor) {
                              kSuccessorProbeTimeout, std::move(done));
 }
 
-void Attachment::execute_effect(EndWriteEpoch effect) { queue_.end_epoch(effect.end); }
-
 void Attachment::execute_effect(const CloseQueue& effect) {
   if (!effect.destination || !resume_query_) return queue_.close_queue();
   queue_.close_queue([this, destination = *effect.destination] {

@@ -153,7 +153,6 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void execute_effect(const attachment_effect::RecordSuccessor& effect);
   void execute_effect(attachment_effect::CancelSuccessorRecording effect);
   void execute_effect(attachment_effect::ProbeSuccessor effect);
-  void execute_effect(attachment_effect::EndWriteEpoch effect);
   void execute_effect(const attachment_effect::CloseQueue& effect);
   void execute_effect(const attachment_effect::NotifyPreparationWaiters& effect);
   void execute_effect(const attachment_effect::NotifyServingWaiters& effect);

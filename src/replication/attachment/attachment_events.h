@@ -132,10 +132,6 @@ struct RecordSuccessor {
 };
 struct CancelSuccessorRecording {};
 struct ProbeSuccessor {};
-// See WritePath::end_epoch().
-struct EndWriteEpoch {
-  Sequence end;
-};
 struct CloseQueue {
   // Set if a libvirt migration has taken the volume, which the destination's hook may return.
   std::optional<proto::VirtualMachine> destination;
@@ -147,12 +143,11 @@ struct NotifyServingWaiters {
   absl::Status status;
 };
 
-using Effect =
-    std::variant<EnterState, StartTimer, RequestRecord, ScheduleDisconnectionCheck,
-                 ScheduleRestorationEnd, SendPreparation, ConnectMembers, ForwardReads, SendRelease,
-                 DiscardRelease, StartTakeover, OpenReservedEpoch, RecordSuccessor,
-                 CancelSuccessorRecording, ProbeSuccessor, EndWriteEpoch, CloseQueue,
-                 NotifyPreparationWaiters, NotifyServingWaiters>;
+using Effect = std::variant<EnterState, StartTimer, RequestRecord, ScheduleDisconnectionCheck,
+                            ScheduleRestorationEnd, SendPreparation, ConnectMembers, ForwardReads,
+                            SendRelease, DiscardRelease, StartTakeover, OpenReservedEpoch,
+                            RecordSuccessor, CancelSuccessorRecording, ProbeSuccessor, CloseQueue,
+                            NotifyPreparationWaiters, NotifyServingWaiters>;
 
 }  // namespace attachment_effect
 

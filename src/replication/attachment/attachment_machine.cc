@@ -376,9 +376,6 @@ void AttachmentMachine::apply_event(const PreparationCommand& event) {
   if (event.local_member) *request.mutable_member() = *event.local_member;
   incoming_.may_claim = false;  // The handover that once brought the volume here is over.
   send_preparation(event.record, std::move(request));
-  // The stream continues with the destination's records, if only with its release.
-  if (command.is_abort())
-    add_effect(EndWriteEpoch{Sequence(event.record.predecessor().release_sequence())});
 }
 
 void AttachmentMachine::send_preparation(const proto::VolumeRecord& record,

@@ -47,12 +47,19 @@ void GuestQueue::set_owner(Owner* owner) {
   flattener_.reset();
   owner_start_time_ = loop_.get_time();
   start_flattener_if_requested();
-  reads_.set_reader(owner);
+  reads_.set_reader(nullptr);
   writes_.set_owner(owner);
+  start_reads_if_ready();
+}
+
+void GuestQueue::start_reads_if_ready() {
+  if (owner_ != nullptr && !reads_.has_reader() && !writes_.has_repeated_records())
+    reads_.set_reader(owner_);
 }
 
 void GuestQueue::handle_write_progress(Sequence commit_point) {
   writes_.handle_progress(commit_point);
+  start_reads_if_ready();
   start_flattener_if_requested();
 }
 

@@ -36,7 +36,6 @@ class GuestQueue {
   void abandon_write(const AbandonedWrite& write) { writes_.abandon_write(write); }
   bool has_only_abandoned_writes() const { return writes_.has_only_abandoned_writes(); }
   void fail_writes() { writes_.fail_requests(); }
-  void end_epoch(Sequence end) { writes_.end_epoch(end); }
   bool has_waiting_writes() const { return writes_.has_waiting_writes(); }
   // False until a request can first be served.
   bool has_started() const { return has_started_; }
@@ -45,6 +44,7 @@ class GuestQueue {
   BlockDevice::Completion track_initial_write(uint64_t offset_bytes, uint64_t size_bytes,
                                               BlockDevice::Completion done);
   void start_flattener_if_requested();
+  void start_reads_if_ready();
   void schedule_failures();
   void fail_requests();
 

@@ -23,6 +23,7 @@ class ReadPath {
   void unblock_range(uint64_t offset_bytes, uint64_t size_bytes);
   // `reader` may be null, and must be replaced before it is destroyed or drops its reads.
   void set_reader(BlockReader* reader);
+  bool has_reader() const { return reader_ != nullptr; }
   bool has_requests() const { return parts_.size() != 0; }
   // Fails every request with kNotOwner. There must be no reader.
   void fail_requests();

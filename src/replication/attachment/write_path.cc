@@ -140,20 +140,34 @@ void WritePath::set_owner(Owner* owner) {
   owner_lifetime_.reset();
   owner_ = nullptr;
   if (owner == nullptr) return;
-  end_epoch(owner->get_stream().get_commit_point());
+  const auto& ends = owner->get_effective_record().ends();
+  const auto end = std::ranges::find(ends, epoch_.value(), &proto::EpochEnd::epoch);
+  if (end != ends.end()) {
+    handle_progress(Sequence(end->sequence()));
+  } else {
+    repeated_count_ = sequenced_.size();
+  }
+  std::vector<SequencedPart> records;
+  while (records.size() < repeated_count_) records.push_back(sequenced_.pop_front());
+  requeue_parts();
   owner_ = owner;
+  epoch_ = owner->get_epoch();
+  for (const SequencedPart& record : records) repeat_record(record);
+  repeated_count_ = records.size();
   append_waiting_parts();
 }
 
-void WritePath::end_epoch(Sequence end) {
-  REMORA_CHECK(owner_ == nullptr);
-  handle_progress(end);
-  requeue_parts();
+// The earlier epoch has admitted these records together, so the stream has room for them.
+void WritePath::repeat_record(const SequencedPart& record) {
+  const Part& part = record.part;
+  if (part.is_partial()) return append_record(part, 1, record.merged_block);
+  append_record(part, part.size_bytes / kBlockBytes, part.data);
 }
 
 void WritePath::handle_progress(Sequence commit_point) {
   while (!sequenced_.empty() && sequenced_.front().sequence <= commit_point) {
     const Part part = sequenced_.pop_front().part;
+    if (repeated_count_ > 0) --repeated_count_;
     if (part.progress) part.progress->add_range(part.get_first_block(), part.get_end_block());
     requests_.finish_part(part.request, IoError::kNone);
   }
@@ -189,7 +203,7 @@ void WritePath::enqueue_part(Part part) {
 }
 
 void WritePath::requeue_parts() {
-  abandoned_write_count_ = 0;
+  abandoned_write_count_ = repeated_count_ = 0;
   while (!sequenced_.empty()) enqueue_part(sequenced_.pop_front().part);
   for (Merge& merge : std::exchange(merges_, {})) enqueue_part(std::move(merge.part));
   for (Copy& copy : std::exchange(copies_, {})) enqueue_part(std::move(copy.part));
@@ -277,7 +291,8 @@ void WritePath::append_record(Part part, uint32_t block_count, const Buffer& dat
   }
   const Sequence sequence = owner_->append(header, data);
   REMORA_CHECK(sequenced_.empty() || sequenced_.front().sequence + sequenced_.size() == sequence);
-  sequenced_.push_back({sequence, std::move(part)});
+  Buffer merged_block = part.is_partial() ? data : Buffer();
+  sequenced_.push_back({sequence, std::move(part), std::move(merged_block)});
 }
 
 }  // namespace remora

@@ -10,9 +10,11 @@ namespace remora {
 
 // Turns a guest's writes into stream records, and completes them when those are committed.
 //
-// Writes outlive any one epoch. If the attachment is fenced and takes the volume back, the records
-// that its takeover adopted are complete and the others are written again, so each write takes
-// effect exactly once.
+// Writes outlive any one epoch. When the attachment gets the volume back, the records up to the
+// recorded end of their own epoch are complete and the others are written again, so each write
+// takes effect exactly once. A later commit point proves nothing, because another owner may have
+// reused the sequences. If the volume's record lacks that end, the records are **repeated**: in
+// their order and before any other, so that the content is the same whichever were committed.
 class WritePath {
  public:
   // `write.progress` may be null.
@@ -31,12 +33,10 @@ class WritePath {
   // True if every write has been abandoned while there was no owner.
   bool has_only_abandoned_writes() const { return abandoned_write_count_ == requests_.get_count(); }
 
-  // `owner` is null or has just started to serve. Without one, new writes wait. If another
-  // attachment may have appended to the stream since the last owner, end_epoch() must come first.
+  // `owner` is null or has just started to serve. Without one, new writes wait.
   void set_owner(Owner* owner);
-  // The last owner's records end at `end`. Completes the writes up to it, and queues the others
-  // again. There must be no owner.
-  void end_epoch(Sequence end);
+  // While it is true, a read could see a write take effect twice.
+  bool has_repeated_records() const { return repeated_count_ != 0; }
   bool has_waiting_writes() const {
     return !waiting_zeros_.empty() || !waiting_partial_zeros_.empty() || !waiting_data_.empty();
   }
@@ -68,6 +68,7 @@ class WritePath {
   struct SequencedPart {
     Sequence sequence;
     Part part;
+    Buffer merged_block;  // The record's data if the part is partial.
   };
   // A partial write that is reading the rest of its block.
   struct Merge {
@@ -94,6 +95,7 @@ class WritePath {
   void start_merge(Part part);
   void append_merged_block(Part part, Bytes content);
   void append_record(Part part, uint32_t block_count, const Buffer& data);
+  void repeat_record(const SequencedPart& record);
   void requeue_parts();
   void fail_parts(RingBuffer<Part>& queue);
   void fail_abandoned_parts();
@@ -110,6 +112,8 @@ class WritePath {
   std::list<Merge> merges_;
   std::list<Copy> copies_;
   RingBuffer<SequencedPart> sequenced_;
+  Epoch epoch_;                // Of `sequenced_`.
+  size_t repeated_count_ = 0;  // That many of its first parts may be in an earlier epoch too.
   Lifetime owner_lifetime_;
 };
 

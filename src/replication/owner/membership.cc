@@ -8,6 +8,8 @@ namespace {
 
 // How long a removal waits for fresh reports, and then resends its swap.
 constexpr Duration kRemovalTimeout = 2s;
+// Bounds the record of a volume whose owner keeps changing without a write.
+constexpr int kMaxRetainedEndCount = 8;
 
 absl::Status make_incomplete_error() {
   return absl::FailedPreconditionError("three other full members are not complete");
@@ -185,8 +187,13 @@ MemberMask Membership::find_promotable_members() const {
   });
 }
 
+// Until a guest has written in a later epoch, an attachment may return that needs the end of its
+// own: see WritePath.
 bool Membership::can_prune_ends() const {
-  return !writer_.get_volume().record.ends().empty() &&
+  const proto::VolumeRecord& record = writer_.get_volume().record;
+  const bool has_guest_written =
+      !record.has_deputy() && stream_.get_commit_point() > Sequence(record.last_end());
+  return record.ends_size() > (has_guest_written ? 0 : kMaxRetainedEndCount) &&
          links_.select([](const MemberLink& link) { return !link.session.has_applied_ends; }) == 0;
 }
 
