@@ -50,7 +50,14 @@ void DurabilityChecker::handle_record_change(bool is_rebuilt) {
     abandoned_hosts_.merge(std::exchange(abandonable_hosts_, {}));
   }
   commit_point_ = std::max(commit_point_, Sequence(record_.last_end()));
+  has_had_one_domain_ |= std::ranges::all_of(record_.members(), [&](const proto::Member& member) {
+    return get_domain(member.host()) == get_domain(record_.members(0).host());
+  });
   check_copy_count("a record change");
+}
+
+std::string DurabilityChecker::get_domain(const std::string& host) const {
+  return environment_.host_domains.contains(host) ? environment_.host_domains.at(host) : host;
 }
 
 void DurabilityChecker::observe_record(const RecordView& record) {
@@ -168,6 +175,9 @@ bool DurabilityChecker::is_durable(const RecordHeader& header, ChunkIndex chunk)
       holders.emplace(member.replica_id());
     }
   }
+  std::set<std::string> domains;
+  for (const std::string_view host : hosts) domains.insert(get_domain(std::string(host)));
+  if (domains.size() == 1 && !has_had_one_domain_) return false;
   return hosts.size() >= kCopyCount && witnesses_.are_holders_announced(holders);
 }
 

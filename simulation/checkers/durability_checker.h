@@ -14,7 +14,8 @@ namespace remora::sim {
 
 // Checks one volume's invariant after every step that could break it: each committed sequence is
 // durable, for every chunk, on listed members on three hosts. A sequence is committed once
-// a guest's write is acknowledged by it, or a commit point or the record includes it.
+// a guest's write is acknowledged by it, or a commit point or the record includes it. At a write's
+// acknowledgement, those hosts must be in two domains.
 //
 // A replica gains a sequence when its store reports it durable, and loses it as soon as the store
 // is told to drop it. A replica that a fault destroyed keeps counting while it is listed.
@@ -85,6 +86,7 @@ class DurabilityChecker {
   };
 
   SequenceSet get_held_sequences(const Holdings& holdings, uint64_t chunk) const;
+  std::string get_domain(const std::string& host) const;
   bool is_durable(const RecordHeader& header, ChunkIndex chunk);
   Sequence find_durable_record(const GuestRequest& request, uint64_t sector_index);
   // Returns the first chunk and committed sequence of which `hosts` lack three copies.
@@ -95,6 +97,7 @@ class DurabilityChecker {
   Environment& environment_;
   const proto::VolumeRecord& record_;
   WitnessChecker& witnesses_;
+  bool has_had_one_domain_ = false;  // An owner may then commit within that domain.
   Sequence commit_point_;
   Sequence observed_commit_point_;         // Ignores the record.
   std::map<Sequence, Tick> commit_times_;  // Of each value of `observed_commit_point_`.

@@ -31,6 +31,7 @@ Host::Host(Environment& environment, VolumeMonitor& monitor, const Parameters& p
       network_(environment.fabric, process_, PeerRole::kHost),
       key_values_(environment.etcd, process_),
       exporter_(environment, process_, monitor, parameters.workload) {
+  environment.host_domains[get_name()] = domain_;
   const size_t device_count = environment.get_random().draw_integer(parameters.min_device_count,
                                                                     parameters.max_device_count);
   for (size_t count = environment.get_random().draw_integer(1, 4); count > 0; --count)

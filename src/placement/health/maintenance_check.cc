@@ -66,6 +66,11 @@ std::string describe_downtime_risk(Context context, const proto::VolumeRecord& r
     return fmt::format("online members would drop to {}, and writes need {}{}", member_hosts.size(),
                        kCopyCount, causes.empty() ? "; it has no spare" : details);
   }
+  const auto stays_online = [&](const MemberView& member) {
+    return member_hosts.contains(member.host->name);
+  };
+  if (!layout.spans_domains(layout.collect_hosts(stays_online)))
+    return "the online members would be in one domain or zone, and writes need two" + details;
   // An owner removes any member while three other copies are complete. If at most one of those has
   // a grant, two stay online even after a removal that was requested before this check.
   if (has_granted_copy && !own_member->is_spare()) {

@@ -88,7 +88,7 @@ class Planner {
          count < kCopyCount && has_room(); ++count) {
       const HostView* host = partitioned_domains.empty() ? nullptr : find_connected_host();
       if (host == nullptr) host = find_extra_spare_host(domains);
-      if (host == nullptr) host = find_emergency_host();
+      if (host == nullptr) host = find_emergency_host([](const HostView&) { return true; });
       if (host == nullptr) {
         plan_.needs_host = true;
         const bool has_full_host =
@@ -106,6 +106,21 @@ class Planner {
       domains.insert(host->domain);
       add_spare(*host);
     }
+    if (!plan_.has_step() && has_room()) plan_spanning_spare();
+  }
+
+  // Three hosts accept writes, but a commit may also need one outside their domain or zone.
+  void plan_spanning_spare() {
+    const HostList writable_hosts = layout_.collect_hosts(&MemberView::is_writable);
+    if (layout_.spans_domains(writable_hosts)) return;
+    const HostView* host = find_emergency_host([&](const HostView& candidate) {
+      HostList hosts = writable_hosts;
+      hosts.push_back(&candidate);
+      return layout_.spans_domains(hosts);
+    });
+    if (host != nullptr) return add_spare(*host);
+    plan_.needs_host = true;
+    plan_.wait_reason += "; no host outside it is up and has space";
   }
 
   bool accepts_spare(const HostView& host) const {
@@ -161,7 +176,7 @@ class Planner {
 
   // Resuming writes outranks domains, drains, maintenance and the admission limit. A spare never
   // goes to a store that has only the margin for its full members left.
-  const HostView* find_emergency_host() const {
+  const HostView* find_emergency_host(HostPredicate predicate) const {
     const auto get_rank = [this](const HostView& host) {
       return std::tuple(count_members_in(host.domain, &MemberView::is_partitioned),
                         host.has_grant(), host.is_retiring, host.is_draining, host.load);
@@ -169,7 +184,7 @@ class Planner {
     const HostView* best = nullptr;
     for (const auto& [name, host] : hosts_.get_hosts()) {
       if (!host.is_up || host.choose_emergency_store() == nullptr || !is_unused(host)) continue;
-      if (best == nullptr || get_rank(host) < get_rank(*best)) best = &host;
+      if (predicate(host) && (best == nullptr || get_rank(host) < get_rank(*best))) best = &host;
     }
     return best;
   }
@@ -352,22 +367,26 @@ class Planner {
   }
 
   void plan_spare_in_place_of(const MemberView* displaced) {
-    const HostList other_hosts = layout_.collect_hosts([&](const MemberView& member) {
+    const auto is_other_member = [&](const MemberView& member) {
       return &member != displaced && (is_standing_spare(member) || member.is_kept_copy());
-    });
+    };
+    const HostList other_hosts = layout_.collect_occupied_hosts(is_other_member);
     DomainUsage usage;
     for (const HostView* host : other_hosts) usage.add_member(*host);
+    const DomainSet occupied_domains = usage.used;
+    usage.used = layout_.collect_domains(is_other_member);
     const bool shares_domain = displaced != nullptr && usage.used.contains(displaced->host->domain);
     const int current_cost = displaced != nullptr
                                  ? zone_goal_.get_cost(*displaced->host, other_hosts)
                                  : zone_goal_.get_max_cost() + 1;
     if (current_cost == 0 && !shares_domain) return;
-    DomainSet occupied_domains = layout_.collect_domains(&MemberView::is_live_copy);
-    occupied_domains.insert(usage.used.begin(), usage.used.end());
     const auto find_in_unused_domain = [&](HostPredicate is_in_zone) {
       const HostView* host = find_spare_host(occupied_domains, is_in_zone);
+      if (host != nullptr) return host;
       // A surplus copy stops counting before its removal, so a spare must not wait for its domain.
-      return host != nullptr ? host : find_spare_host(usage.used, is_in_zone);
+      return find_spare_host(usage.used, [&](const HostView& candidate) {
+        return !usage.full.contains(candidate.domain) && is_in_zone(candidate);
+      });
     };
     const auto find_in_any_domain = [&](HostPredicate is_in_zone) {
       const HostView* host = find_in_unused_domain(is_in_zone);
@@ -442,6 +461,10 @@ class Planner {
              (member.is_kept || !member.is_destination);
     };
     if (layout_.count_members(is_remaining) < kCopyCount) return false;
+    // `removed` may have the only copy of a write outside their domain or zone.
+    const HostList kept_hosts = layout_.collect_hosts(
+        [](const MemberView& member) { return member.is_kept && member.is_full(); });
+    if (!layout_.spans_domains(layout_.collect_hosts(is_remaining), kept_hosts)) return false;
     const DomainSet domains = layout_.collect_domains(is_remaining);
     if (std::ssize(domains) >= kCopyCount || domains.contains(removed.host->domain)) return true;
     return !removed.is_live_full() && !(removed.may_return_intact() && expects_copy(domains));

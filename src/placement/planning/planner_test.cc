@@ -144,6 +144,10 @@ const std::vector<Scenario> kScenarios = {
     {"RemovesSpareInUsedDomainFirst", "A B C D=A E F", "A B C D? E? F?", "A", "-D"},
     {"ThreeDomainsHaveStandingSpares", "A B C D=A E=A F=B", "A B C D?", "A", "?F"},
     {"ThreeDomainsKeepTheirSpares", "A B C D=A E=B F=C", "A B C D? E?", "A", ""},
+    {"CopyIntoADomainWithTwoMembersReplacesItsSpare", "A B C D=A E=B F=A G=C", "A B C D? E? F+", "F", "?G"},
+    {"CopyIntoADomainWithTwoMembersRemovesItsSpare", "A B C D=A E=B F=A G=C", "A B C D? E? F+ G?", "F", "-D"},
+    {"PreparedCopyRemovesTheSpareOfItsDomain", "A B C D=B E=B", "A B C D? E+", "A", "-D", "E"},
+    {"DomainOfASurplusAndAnIncomingCopyGetsNoSpare", "A B C D=A E=A", "A B C D+", "D", ""},
     {"DomainGetsNoThirdMember", "A B C D=A E=A", "A B C D?", "A", ""},
     {"RemovesThirdMemberOfADomain", "A B C D=B E=B", "A B C D? E?", "A", "-E"},
     {"SpareInUsedDomainLeavesADrainingHost", "A B C D=B:draining", "A B C D?", "A", "-D"},
@@ -297,6 +301,28 @@ TEST(PlannerTest, RanksCopiesByPurposeAndRemainingCopies) {
   EXPECT_LT(rank("A B:absent C:absent D E F", "A"), rank("A B C:absent D E F", "A"));
   EXPECT_LT(rank("A B C:absent D E F", "A"), rank("A B C D E F", "E"));
   EXPECT_LT(rank("A B C D E F", "E"), rank("A B C:draining D E F", "A"));
+}
+
+TEST(PlannerTest, StallInOneDomainAddsASpareInAnother) {
+  Inputs inputs(
+      {.hosts = "A B:down C:down D=A E=A F=A G=B", .members = "A B C D+ E?", .guest = "D"});
+  inputs.report.set_is_stalled(true);
+  const Plan plan = inputs.make_plan();
+  EXPECT_EQ(describe_step(inputs.record, plan), "?G");
+  EXPECT_THAT(plan.wait_reason, HasSubstr("only one domain or zone"));
+}
+
+// The hosts of `second_zone` are in one zone, and all others in another.
+void spread_over_two_zones(Inputs& inputs, const std::string& second_zone) {
+  inputs.record.set_spreads_over_zones(true);
+  for (const std::string& name : split_words(second_zone))
+    inputs.hosts.update_host(name, [](HostView& host) { host.zone = "second"; });
+}
+
+TEST(PlannerTest, SpreadVolumeKeepsItsOtherZoneWhileThatCopyCatchesUp) {
+  Inputs inputs({.hosts = "A B C D E:draining", .members = "A B C D:behind E?", .guest = "A"});
+  spread_over_two_zones(inputs, "D E");
+  EXPECT_FALSE(inputs.make_plan().removal);
 }
 
 TEST(PlannerTest, CountsCopiesInFlight) {

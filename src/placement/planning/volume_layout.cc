@@ -119,11 +119,12 @@ void VolumeLayout::select_kept_members() {
                                 !member.is_complete && !member.is_writable && member.lacks_space();
     const StoreView* store = member.is_replaced ? member.host->find_store(*member.entry) : nullptr;
     const bool is_evicted = store != nullptr && (store->is_overfull() || store->is_nearly_full);
+    const int zone_cost = member.is_spare() ? 0 : zone_goal_.get_cost(*member.host, copy_hosts);
+    // A spread volume keeps a zone's only copy while that catches up.
     return std::tuple(member.is_spare(), is_overflowing, !member.is_local || is_evicted,
                       member.is_destination, member.is_replaced, !member.is_full(),
-                      !member.is_complete, !member.is_reachable,
-                      member.is_spare() ? 0 : zone_goal_.get_cost(*member.host, copy_hosts),
-                      member.host->load, member.id);
+                      zone_goal_.is_spread() ? zone_cost : 0, !member.is_complete,
+                      !member.is_reachable, zone_cost, member.host->load, member.id);
   });
   const auto keep_members = [this](int goal_count, int domain_limit, auto is_candidate) {
     for (MemberView& member : members_) {
@@ -145,14 +146,38 @@ void VolumeLayout::select_kept_members() {
   for (const bool is_reachable : {true, false}) {
     for (int zone_cost = 0; zone_cost <= zone_goal_.get_max_cost(); ++zone_cost) {
       const auto is_candidate = [&](const MemberView& member) {
-        return member.is_spare() && member.is_reachable == is_reachable &&
-               (zone_cost == zone_goal_.get_max_cost() ||
-                zone_goal_.get_cost(*member.host, collect_hosts(&MemberView::is_kept)) <=
-                    zone_cost);
+        if (!member.is_spare() || member.is_reachable != is_reachable) return false;
+        const HostList other_hosts = collect_occupied_hosts(std::mem_fn(&MemberView::is_kept));
+        return std::ranges::count(other_hosts, member.host->domain, &HostView::domain) <
+                   kMaxMembersPerDomain &&
+               zone_goal_.get_cost(*member.host, other_hosts) <= zone_cost;
       };
-      for (const int domain_limit : {1, 2}) keep_members(kSpareCount, domain_limit, is_candidate);
+      for (const int domain_limit : {1, kMaxMembersPerDomain})
+        keep_members(kSpareCount, domain_limit, is_candidate);
     }
   }
+}
+
+HostList VolumeLayout::collect_occupied_hosts(
+    absl::FunctionRef<bool(const MemberView&)> is_standing) const {
+  return collect_hosts(
+      [&](const MemberView& member) { return member.is_live_copy() || is_standing(member); });
+}
+
+bool VolumeLayout::spans_domains(const HostList& hosts, const HostList& candidates) const {
+  const auto is_confined = [&](auto get_name) {
+    const auto is_elsewhere = [&](const HostView* host) {
+      return std::invoke(get_name, host) != std::invoke(get_name, hosts.front());
+    };
+    return std::ranges::none_of(hosts, is_elsewhere) &&
+           std::ranges::any_of(candidates, is_elsewhere);
+  };
+  return !hosts.empty() && !is_confined(&HostView::get_own_domain) &&
+         !(zone_goal_.is_spread() && is_confined(&HostView::zone));
+}
+
+bool VolumeLayout::spans_domains(const HostList& hosts) const {
+  return spans_domains(hosts, collect_hosts([](const MemberView&) { return true; }));
 }
 
 int VolumeLayout::get_zone_cost(const HostView& host, const MemberView& replaced) const {
@@ -197,7 +222,10 @@ std::string VolumeLayout::describe_stall() const {
     return reason + "; if three members are lost, see `remora volume salvage`";
   }
   if (!is_stalled()) return "";
-  std::string reason = "writes wait: fewer than three hosts accept them";
+  const HostList writable_hosts = collect_hosts(&MemberView::is_writable);
+  std::string reason = std::ssize(writable_hosts) < kCopyCount || spans_domains(writable_hosts)
+                           ? "writes wait: fewer than three hosts accept them"
+                           : "writes wait: only one domain or zone accepts them";
   for (const MemberView& member : members_) {
     if (member.is_writable) continue;
     reason += fmt::format("; {} {}", member.host->name, member.describe_outage(record_));

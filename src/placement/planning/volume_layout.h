@@ -16,6 +16,7 @@
 namespace remora::placement {
 
 inline constexpr int kSpareCount = kWitnessHostCount - kCopyCount;
+inline constexpr int kMaxMembersPerDomain = 2;
 
 // The domains of a volume's members. The goal has at most two members in one domain, so the loss of
 // a domain leaves a copy of each write and a quorum of witnesses.
@@ -127,7 +128,8 @@ class VolumeLayout {
   HostList collect_hosts(Predicate predicate) const {
     HostList hosts;
     for (const MemberView& member : members_) {
-      if (std::invoke(predicate, member)) hosts.push_back(member.host);
+      if (std::invoke(predicate, member) && std::ranges::count(hosts, member.host) == 0)
+        hosts.push_back(member.host);
     }
     return hosts;
   }
@@ -136,7 +138,16 @@ class VolumeLayout {
   // Returns the zone cost of a copy on `host` in place of the kept copy `replaced`.
   int get_zone_cost(const HostView& host, const MemberView& replaced) const;
 
-  // Fewer than three hosts accept writes.
+  // Returns false if `hosts` are confined to one domain, or to one zone of a spread volume, while
+  // `candidates` are not. As in the owner's commit rule, domain groups do not apply.
+  bool spans_domains(const HostList& hosts, const HostList& candidates) const;
+  // The same, with the hosts of all members as candidates.
+  bool spans_domains(const HostList& hosts) const;
+  // Returns the hosts that limit a spare's domain and zone: those of the members for which
+  // `is_standing` holds, and of the live copies. A surplus copy votes until its removal.
+  HostList collect_occupied_hosts(absl::FunctionRef<bool(const MemberView&)> is_standing) const;
+
+  // Fewer than three hosts accept writes, or only hosts that do not span domains.
   bool is_stalled() const;
   // A takeover cannot finish without members that do not answer. Further members would not help.
   bool is_takeover_waiting() const {

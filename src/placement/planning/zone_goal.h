@@ -21,6 +21,7 @@ class ZoneGoal {
   // outside the home zone, or for a spread volume the number of others in the same zone.
   int get_cost(const HostView& host, const HostList& other_members) const;
   int get_max_cost() const;
+  bool is_spread() const { return is_spread_; }
 
   // Calls find_host(has_cost) for each cost from zero to `max_cost`, until it returns a host.
   template <class Function>

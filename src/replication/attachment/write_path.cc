@@ -109,7 +109,7 @@ void WritePath::abandon_write(const AbandonedWrite& write) {
 
 bool WritePath::is_waiting_for_space() const {
   const MemberLinks& links = owner_->get_links();
-  return !links.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)) &&
+  return !links.can_commit(std::mem_fn(&MemberLink::is_accepting_writes)) &&
          links.select(std::mem_fn(&MemberLink::is_nearly_full)) != 0;
 }
 

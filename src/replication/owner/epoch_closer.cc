@@ -72,11 +72,12 @@ void EpochCloser::withdraw_refused_abort(StatusCallback done) {
 // A release cannot be withdrawn. Without a quorum it would stop the reads, and take effect whenever
 // a member returned.
 absl::Status EpochCloser::check_release_can_commit() const {
-  if (links_.has_quorum([](const MemberLink& link) { return link.is_streaming(); }))
+  if (links_.can_commit([](const MemberLink& link) { return link.is_streaming(); }))
     return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "host {} cannot release volume {}, because it reaches members on fewer than {} hosts",
-      host_.host_name, writer_.get_volume().record.name(), kCopyCount));
+  return absl::FailedPreconditionError(
+      fmt::format("host {} cannot release volume {}, because it reaches members on fewer than {} "
+                  "hosts, or in only one domain or zone",
+                  host_.host_name, writer_.get_volume().record.name(), kCopyCount));
 }
 
 absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest& request,
@@ -284,7 +285,7 @@ void EpochCloser::advance_waiting_detach() {
     status.Update(check_release_can_commit());
   if (loop_.get_time() >= waiting_detach_->deadline) status.Update(make_expired_error());
   if (!status.ok()) return std::exchange(waiting_detach_, {})->done(status);
-  if (!links_.has_quorum([this](const MemberLink& link) {
+  if (!links_.can_commit([this](const MemberLink& link) {
         return link.is_streaming() && link.session.report_round >= waiting_detach_->round;
       })) {
     return;

@@ -5,6 +5,25 @@ namespace {
 
 constexpr Duration kHeartbeatTimeout = 3s;
 
+// Returns the highest sequence through which the complete full members span domains. Above it, a
+// spare may have the only copy outside their domain or zone.
+Sequence find_spanning_sequence(const MemberLinks& links, uint64_t min_round) {
+  const MemberMask full_members = links.select(std::mem_fn(&MemberLink::is_full));
+  const auto get_complete_through = [&](const MemberLink& link) {
+    const bool is_copy = link.is_full() && link.has_counted_report(min_round);
+    return is_copy && !link.session.report->is_damaged ? link.session.report->covered_through
+                                                       : Sequence();
+  };
+  Sequence highest;
+  for (const auto& link : links) {
+    const Sequence through = get_complete_through(*link);
+    const MemberMask complete_members = links.select(
+        [&](const MemberLink& other) { return get_complete_through(other) >= through; });
+    if (links.spans_domains(complete_members, full_members)) highest = std::max(highest, through);
+  }
+  return highest;
+}
+
 }  // namespace
 
 uint64_t Heartbeats::start_round() {
@@ -90,7 +109,8 @@ proto::HeartbeatRequest Heartbeats::make_request(const MemberLink& link) const {
   if (link.is_spare()) {
     // A new spare may reuse a retained replica, which a report from before its listing must not
     // drop.
-    const Sequence through = find_trim_sequence(links_.list_evidence(link.first_round));
+    const Sequence through = std::min(find_trim_sequence(links_.list_evidence(link.first_round)),
+                                      find_spanning_sequence(links_, link.first_round));
     request.set_trim_through(through.value());
     if (link.session.report && link.session.report->is_damaged) {
       *request.mutable_fill() = make_fill_order(link);

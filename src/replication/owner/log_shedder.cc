@@ -82,7 +82,7 @@ bool LogShedder::can_shed(const MemberLink& shed) const {
   });
   const MemberMask complete =
       links_.select([](const MemberLink& link) { return link.session.is_complete; });
-  return shed.is_streaming() && links_.has_quorum(others) &&
+  return shed.is_streaming() && links_.can_commit(others) &&
          links_.count_hosts(others & complete) >= (shed.is_full() ? kCopyCount - 1 : kCopyCount);
 }
 

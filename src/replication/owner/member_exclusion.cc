@@ -18,7 +18,7 @@ MemberMask MemberExclusion::find_excludable_members() const {
   const Instant now = host_.loop.get_time();
   // While writes wait for a member, its return must not depend on etcd.
   const bool can_commit =
-      links_.has_quorum([](const MemberLink& link) { return link.is_streaming(); });
+      links_.can_commit([](const MemberLink& link) { return link.is_streaming(); });
   return links_.select([&](const MemberLink& link) {
     return link.is_counted() && link.state == MemberLink::State::kFailed &&
            (link.is_reported_lost || (can_commit && now >= link.failure_time + kExclusionDelay));

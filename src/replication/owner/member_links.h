@@ -72,6 +72,8 @@ struct MemberLink {
   std::shared_ptr<rpc::Channel> channel;
   MemberMask bit = 0;
   MemberMask domain_members = 0;  // Those in its failure domain.
+  MemberMask zone_members = 0;    // Those in its zone, if the volume spreads over zones.
+  std::string domain;             // Empty while the directory lacks the host.
   std::string zone;
   bool is_local = false;
   uint64_t first_round = 0;   // Of the first heartbeat that it was sent.
@@ -100,6 +102,8 @@ class MemberLinks {
 
   // Adds, changes and removes links. Returns the removed ones, whose bits later calls may reuse.
   MemberMask update(const proto::VolumeRecord& record);
+  // Returns true if the directory shows a new domain or zone of a member's host.
+  bool update_locations();
   MemberLink* find_link(ReplicaId id) const;
   // Returns the reports, of `min_round` or later, of the members that count toward a quorum.
   std::vector<ReplicaEvidence> list_evidence(uint64_t min_round) const;
@@ -128,6 +132,16 @@ class MemberLinks {
     return has_quorum(select(predicate));
   }
 
+  // Returns false if `members` are confined to one domain, or to one zone of a volume that spreads
+  // over zones, while `candidates` are not.
+  bool spans_domains(MemberMask members, MemberMask candidates) const;
+  // The commit rule: `mask` has a quorum, which spans_domains() with all members as candidates.
+  bool can_commit(MemberMask mask) const;
+  template <std::predicate<const MemberLink&> Predicate>
+  bool can_commit(Predicate predicate) const {
+    return can_commit(select(predicate));
+  }
+
   // Returns the highest value that a quorum reaches, or `lowest`.
   template <class Value, class Function>
   Value find_quorum_value(Value lowest, Function get_value) const {
@@ -143,7 +157,12 @@ class MemberLinks {
   }
 
  private:
+  MemberMask select_counted_members() const;
+  void update_masks();
+
   HostContext& host_;
+  bool spreads_over_zones_ = false;
+  MemberMask located_members_ = 0;  // Those with a `domain`.
   std::vector<std::unique_ptr<MemberLink>> links_;
   // For the link at each index, the bits of all links on its host.
   std::vector<MemberMask> host_masks_;

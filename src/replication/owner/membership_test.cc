@@ -192,6 +192,25 @@ TEST_F(PartialRemovalTest, IncompleteMemberAndSpareTogetherAreACopy) {
   EXPECT_EQ(request_removal(), absl::StatusCode::kOk);
 }
 
+TEST_F(PartialRemovalTest, SpareKeepsWritesThatOnlyOneDomainHasCompletely) {
+  members[kRemoved].add_coverage(51, kCommitPoint);
+  for (const proto::Member& member : volume.record.members()) {
+    proto::HostRecord host_record;
+    host_record.set_name(member.host());
+    host_record.set_domain(member.replica_id() <= kCopyCount ? "rack1" : "rack2");
+    ASSERT_TRUE(etcd.execute({.puts = {{metadata::get_host_key(member.host()),
+                                        metadata::encode_value(host_record)}}})
+                    .ok());
+  }
+  scheduler.run_for(1s);
+  links.update(volume.record);
+  for (int round = 0; round < 2; ++round) {
+    heartbeats.start_round();
+    scheduler.run_for(100ms);
+  }
+  EXPECT_EQ(heartbeats.get_highest_trim(), Sequence(50));
+}
+
 TEST_F(PartialRemovalTest, MemberCountsAgainIfEtcdIsDownOrRefusesWrites) {
   members[kSpare].add_coverage(51, kCommitPoint);
   etcd.set_available(false);

@@ -280,7 +280,7 @@ bool Owner::can_append(RecordKind kind) {
   // Data that no three members have room for would hold up the discards behind it.
   return stream_.has_capacity() &&
          (kind != RecordKind::kData ||
-          links_.has_quorum([](const MemberLink& link) { return link.is_accepting_writes(); }));
+          links_.can_commit([](const MemberLink& link) { return link.is_accepting_writes(); }));
 }
 
 Sequence Owner::append(const RecordHeader& header, Buffer data) {
@@ -356,6 +356,7 @@ void Owner::record_guest_request() {
 }
 
 void Owner::send_heartbeats() {
+  if (links_.update_locations()) stream_.handle_link_change();
   heartbeats_.start_round();
   const bool is_idle =
       is_serving() && heartbeats_.is_converged() && idle_round_count_ >= kIdleRoundCount - 1;
@@ -432,7 +433,7 @@ void Owner::await_record(StatusCallback done) { writer_.await_changes(std::move(
 
 MemberMask Owner::find_awaited_witnesses() const {
   if (!is_sealed()) return witnesses_.find_awaited_witnesses(/*is_sealing=*/true);
-  const bool can_commit = is_serving() && links_.has_quorum(std::mem_fn(&MemberLink::is_streaming));
+  const bool can_commit = is_serving() && links_.can_commit(std::mem_fn(&MemberLink::is_streaming));
   return can_commit ? 0 : witnesses_.find_awaited_witnesses(/*is_sealing=*/false);
 }
 
@@ -453,7 +454,7 @@ proto::OwnedVolumeReport Owner::make_report() const {
   }
   report.set_is_stalled(
       (awaited_witnesses != 0 && report.awaited_replica_ids().empty()) ||
-      (is_sealed() && !links_.has_quorum(std::mem_fn(&MemberLink::is_accepting_writes))));
+      (is_sealed() && !links_.can_commit(std::mem_fn(&MemberLink::is_accepting_writes))));
   report.set_is_converged(is_serving() && heartbeats_.is_converged());
   if (reads_) *report.mutable_read_counts() = reads_->get_counts();
   return report;

@@ -13,7 +13,7 @@ constexpr Duration kMaxHoldTimeout = 40ms;
 }  // namespace
 
 absl::Status StreamCutter::check_members() const {
-  if (links_.has_quorum(std::mem_fn(&MemberLink::is_streaming))) return absl::OkStatus();
+  if (links_.can_commit(std::mem_fn(&MemberLink::is_streaming))) return absl::OkStatus();
   return absl::UnavailableError(fmt::format("volume '{}' reaches members on fewer than {} hosts",
                                             writer_.get_volume().record.name(), kCopyCount));
 }

@@ -114,11 +114,11 @@ MemberMask WriteStream::select_copies() const {
 
 // Without a quorum that has space, no data is appended, but discards must still commit.
 void WriteStream::handle_link_change() {
-  const bool has_writable_quorum = links_.has_quorum(
+  const bool has_writable_quorum = links_.can_commit(
       [](const MemberLink& link) { return link.is_streaming() && !link.is_nearly_full; });
   skipped_members_ =
       has_writable_quorum ? links_.select(std::mem_fn(&MemberLink::is_nearly_full)) : 0;
-  is_member_missing_ = !links_.has_quorum(select_copies());
+  is_member_missing_ = !links_.can_commit(select_copies());
   for (const auto& link : links_) send_records(*link);
   advance_commit_point();
   if (!hedge_timer_.is_running() && commit_point_ < get_last_sequence()) schedule_hedge_check();
@@ -129,11 +129,13 @@ MemberMask WriteStream::select_spares() const {
   if (!is_member_missing_ && late_members_ == 0) return 0;
   MemberMask quorum = ~late_members_ & select_copies();
   MemberMask spares = 0;
-  for (const bool may_share_domain : {false, true}) {
+  enum class Sharing : uint8_t { kNone, kZone, kDomain };
+  for (const Sharing sharing : {Sharing::kNone, Sharing::kZone, Sharing::kDomain}) {
     for (const auto& link : links_) {
       if (!link->is_streaming() || !link->is_standby()) continue;
-      if (links_.has_quorum(quorum)) return spares;
-      if (!may_share_domain && (link->domain_members & quorum) != 0) continue;
+      if (links_.can_commit(quorum)) return spares;
+      if (sharing < Sharing::kZone && (link->zone_members & quorum) != 0) continue;
+      if (sharing < Sharing::kDomain && (link->domain_members & quorum) != 0) continue;
       if ((skipped_members_ & link->bit) != 0) continue;
       spares |= link->bit;
       quorum |= link->bit & ~late_members_;
@@ -157,7 +159,7 @@ bool WriteStream::may_hold_frame(const MemberLink& link) const {
     if ((other->bit & copies) != 0 && !other->is_local &&
         (slowest == nullptr ||
          other->session.acknowledged_sequence < slowest->session.acknowledged_sequence) &&
-        links_.has_quorum(static_cast<MemberMask>(copies & ~other->bit))) {
+        links_.can_commit(static_cast<MemberMask>(copies & ~other->bit))) {
       slowest = other.get();
     }
   }
@@ -254,10 +256,19 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
   advance_commit_point();
 }
 
+// The records that a takeover copies are no new writes. If they waited for another domain, the
+// owner could neither serve reads nor replace the members of a domain that never returns.
+bool WriteStream::is_durable(const Entry& entry) const {
+  if (links_.can_commit(entry.acknowledged)) return true;
+  return !is_publishing_commits_ && links_.has_quorum(entry.acknowledged) &&
+         !links_.can_commit(
+             [](const MemberLink& link) { return link.state != MemberLink::State::kFailed; });
+}
+
 void WriteStream::advance_commit_point() {
   std::optional<Instant> issue_time;
   while (commit_point_ < std::min(get_last_sequence(), commit_limit_) &&
-         links_.has_quorum(get_entry(commit_point_ + 1).acknowledged)) {
+         is_durable(get_entry(commit_point_ + 1))) {
     const Entry& entry = get_entry(++commit_point_);
     uncommitted_bytes_ -= get_cost_bytes(entry.record.header);
     issue_time = entry.issue_time;
@@ -313,7 +324,7 @@ bool WriteStream::are_others_silent(MemberMask answered) {
   const MemberMask spares = links_.select(
       [](const MemberLink& link) { return link.is_streaming() && link.is_standby(); });
   return commit_point_ < get_last_sequence() &&
-         links_.has_quorum(static_cast<MemberMask>(answered | spares)) &&
+         links_.can_commit(static_cast<MemberMask>(answered | spares)) &&
          now >= std::max(commit_time_, get_entry(commit_point_ + 1).issue_time) + kSilenceTimeout;
 }
 
@@ -323,12 +334,12 @@ void WriteStream::check_for_late_members() {
            link.session.acknowledged_sequence >= hedge_check_sequence_;
   });
   const MemberMask copies = select_copies();
-  const bool is_late = !links_.has_quorum(static_cast<MemberMask>(answered & copies));
+  const bool is_late = !links_.can_commit(static_cast<MemberMask>(answered & copies));
   // If most members are slow, the cause is overload, to which hedging would add. A member is then
   // late only once it has stayed behind the others for a further delay.
   const bool were_most_slow =
       std::exchange(are_most_slow_, std::popcount(answered) < kCopyCount - 1);
-  if (!links_.has_quorum(std::mem_fn(&MemberLink::is_streaming))) return;
+  if (!links_.can_commit(std::mem_fn(&MemberLink::is_streaming))) return;
   if (is_late && (are_most_slow_ || were_most_slow) && !are_others_silent(answered))
     return start_hedge_timer();
   const MemberMask busy =

@@ -7,7 +7,8 @@
 
 namespace remora {
 
-// Sends one owner's records to its members and commits each on any three hosts, in order.
+// Sends one owner's records to its members and commits each, in order, on three hosts that
+// satisfy MemberLinks::can_commit().
 //
 // Full and incoming members get every record. Spares get the uncommitted ones while fewer than
 // three of the others keep up, so a slow or dead member costs milliseconds and needs no failure
@@ -94,6 +95,7 @@ class WriteStream {
   void send_records(MemberLink& link);
   void send_batch(MemberLink& link, Sequence end);
   void handle_reply(MemberLink& link, Batch batch, const absl::Status& status, Bytes body);
+  bool is_durable(const Entry& entry) const;
   void advance_commit_point();
   void discard_entries();
   void schedule_hedge_check();

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
 #include "rpc/server.h"
 #include "simulation/io/simulated_key_value_store.h"
 #include "simulation/io/simulated_network.h"
@@ -82,6 +84,23 @@ class WriteStreamTest : public testing::Test, private WriteStream::Listener {
     member.set_replica_id(5);
     member.set_host("member4");
     members.emplace_back(fabric, member.host());
+  }
+
+  void register_host(int index, const std::string& domain, const std::string& zone = "") {
+    proto::HostRecord host_record;
+    host_record.set_name(record.members(index).host());
+    host_record.set_domain(domain);
+    host_record.set_zone(zone);
+    ASSERT_TRUE(etcd.execute({.puts = {{metadata::get_host_key(host_record.name()),
+                                        metadata::encode_value(host_record)}}})
+                    .ok());
+    scheduler.run_for(1s);
+  }
+
+  // Members 0 to 2 are in one zone, and member 3 is in another.
+  void register_two_zones() {
+    for (int index = 0; index < 4; ++index)
+      register_host(index, std::to_string(index), index < 3 ? "near" : "far");
   }
 
   void start_stream() {
@@ -196,6 +215,43 @@ TEST_F(WriteStreamTest, PrefersTheSpareOutsideTheDomainsOfTheAnsweringCopies) {
   members[1].set_stalled(true);
   EXPECT_EQ(append_records(1), 1);
   EXPECT_THAT(members[3].get_sequences(), IsEmpty());
+}
+
+TEST_F(WriteStreamTest, CommitNeedsASecondDomainOnceAMemberIsInOne) {
+  for (int index = 0; index < 4; ++index) register_host(index, "rack1");
+  start_stream();
+  members[3].set_stalled(true);
+  EXPECT_EQ(append_records(1), 1);
+  register_host(3, "rack2");
+  ASSERT_TRUE(links.update_locations());
+  stream.handle_link_change();
+  EXPECT_EQ(append_records(1), 1);
+  members[3].set_stalled(false);
+  EXPECT_EQ(append_records(0), 2);
+}
+
+TEST_F(WriteStreamTest, CommitNeedsASecondZoneOnlyInASpreadVolume) {
+  register_two_zones();
+  start_stream();
+  members[3].set_stalled(true);
+  EXPECT_EQ(append_records(1), 1);
+  record.set_spreads_over_zones(true);
+  links.update(record);
+  stream.handle_link_change();
+  EXPECT_EQ(append_records(1), 1);
+  members[3].set_stalled(false);
+  EXPECT_EQ(append_records(0), 2);
+}
+
+TEST_F(WriteStreamTest, OnlyATakeoverCommitsInOneZoneAfterTheOtherHasFailed) {
+  register_two_zones();
+  record.set_spreads_over_zones(true);
+  start_stream();
+  links.find_link(ReplicaId(4))->state = MemberLink::State::kFailed;
+  stream.handle_link_change();
+  EXPECT_EQ(append_records(1), 1);
+  stream.publish_commits();
+  EXPECT_EQ(append_records(1), 1);
 }
 
 TEST_F(WriteStreamTest, UsesASpareWithoutSpaceOnlyIfNoQuorumHasSpace) {

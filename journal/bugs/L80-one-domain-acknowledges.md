@@ -1,0 +1,25 @@
+# L80: during a move, one rack alone acknowledged writes
+
+**Found by** an independent model tester.
+
+**Symptom.** With three or four racks, a VM moved into a rack that had a copy and a spare. Until the new copy was complete, that rack had
+three of six members. When it was cut off, it acknowledged a write alone, and after its loss no takeover could finish.
+
+**Cause.** The commit rule counted hosts. Only the planner knew of domains, and its limit of two members counted only those that it keeps.
+The copy that was about to retire still voted.
+
+**Fix.** [The design](../commit-across-domains.md) has the options.
+
+- `MemberLinks::can_commit()` needs two domains, and two zones for `spread`, if the listed members have that many. Everything that asks whether writes can proceed uses it.
+- A spare is trimmed only up to what full members in two domains or zones have, and the planner removes no member before that.
+- Every live copy counts against a spare's domain and zone, so the spare leaves when the new copy is listed.
+- A spread volume keeps a zone's only copy while it catches up. A grant may not leave the online members in one domain or zone.
+
+**Cost.** A move into a domain with two members also moves a spare. With two zones, a `spread` volume's writes now wait while either zone is away.
+No format changes. An owner of 0.5.0 keeps the old rule.
+
+**Tests.** `DomainScenarioTest`, the durability checker of all random seeds, `CommitNeedsASecond*`, `SpareKeepsWritesThatOnlyOneDomainHasCompletely`,
+and the planner's `CopyIntoADomainWithTwoMembers*`. The mutations are in `domain_rules.toml`.
+
+**Remains.** The domain has three members from the listing of the copy to the removal of the spare, which needs three complete copies.
+A loss of the domain in that time loses no write, but the takeover waits for the domain or a salvage.

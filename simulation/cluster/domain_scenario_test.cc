@@ -1,0 +1,59 @@
+// A migration into a domain that already has two members.
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+class DomainScenarioTest : public IdleClusterFixture {
+ protected:
+  // Nine hosts in three domains.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(start_cluster(9, [](Parameters& parameters) {
+      remove_random_delays(parameters);
+      parameters.domain_count = kCopyCount;
+      parameters.placement_count = 1;
+    }));
+    cluster->parameters.workload.is_running = false;
+    ASSERT_TRUE(simulation->poll_until_resolved([&] { return describe_divergence(*cluster); }));
+    const std::string& domain = list_hosts(proto::ROLE_SPARE).at(0)->get_domain();
+    for (Host* host : list_hosts(proto::ROLE_UNSPECIFIED)) {
+      if (host->get_domain() == domain) destination = host;
+    }
+    ASSERT_NE(destination, nullptr);
+  }
+
+  int count_members_in_destination_domain() const {
+    return count_member_hosts(volume->record, [&](const proto::Member& member) {
+      return cluster->get_host(member.host()).get_domain() == destination->get_domain();
+    });
+  }
+
+  Host* destination = nullptr;
+};
+
+TEST_P(DomainScenarioTest, OneDomainAcknowledgesNoWrite) {
+  ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+  ASSERT_TRUE(cluster->run_until([&] { return count_members_in_destination_domain() == 3; }, 10s));
+  stop_placement();
+  ASSERT_TRUE(write_block(*destination));
+  ASSERT_TRUE(simulation->run_for(1s));
+  for (const auto& host : cluster->hosts) {
+    if (host->get_domain() != destination->get_domain())
+      partition_hosts({destination}, {host.get()});
+  }
+  EXPECT_FALSE(write_block(*destination));
+  get_fabric().heal_partitions();
+  start_placement();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(DomainScenarioTest, SpareLeavesTheDomainOfAPreparedDestination) {
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *destination));
+  ASSERT_NE(get_role(*destination), proto::ROLE_UNSPECIFIED);
+  EXPECT_TRUE(cluster->run_until([&] { return count_members_in_destination_domain() == 2; }, 5s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, DomainScenarioTest, ::testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace remora::sim
