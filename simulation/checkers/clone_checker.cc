@@ -23,7 +23,7 @@ void check_ancestors(Environment& environment, VolumeMonitor& monitor) {
   for (const MonitoredVolume* volume : monitor.list_live_volumes()) {
     const proto::VolumeRecord& record = volume->record;
     const auto is_dependent = [&](const proto::Snapshot& snapshot) {
-      return snapshot.deletion_id() == 0 && needs_ancestors(record, snapshot.sequence());
+      return snapshot.deletion_id() == 0 && volume->snapshots.has_ancestors(snapshot.id());
     };
     if (!needs_ancestors(record, UINT64_MAX) &&
         std::ranges::none_of(record.snapshots(), is_dependent)) {

@@ -8,7 +8,8 @@ namespace remora::sim {
 // Gives a new `clone` the windows and the content of its parent snapshot.
 void inherit_content(MonitoredVolume& clone, MonitoredVolume& parent);
 
-// Reports a live volume or snapshot that needs an ancestor whose deletion has begun.
+// Reports a live volume or snapshot that needs an ancestor whose deletion has begun. A snapshot
+// needs the ancestors that it was created with, which its clones and readers have copied.
 void check_ancestors(Environment& environment, VolumeMonitor& monitor);
 
 // Returns what a guest reads if a replica of `volume` has `blocks` from `first_block` at

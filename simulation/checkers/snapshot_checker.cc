@@ -5,8 +5,11 @@
 namespace remora::sim {
 
 void SnapshotChecker::handle_record_change() {
-  for (const proto::Snapshot& snapshot : record_.snapshots())
-    states_.try_emplace(snapshot.id(), snapshot, Epoch(record_.opened_epoch()));
+  const proto::Lineage& lineage = record_.lineage();
+  for (const proto::Snapshot& snapshot : record_.snapshots()) {
+    states_.try_emplace(snapshot.id(), snapshot, Epoch(record_.opened_epoch()),
+                        !lineage.ancestors().empty() && !lineage.has_flattened_sequence());
+  }
   for (const auto& [id, state] : states_) {
     const proto::Snapshot* listed = metadata::find_snapshot(record_, id);
     if (is_protected(state) && (listed == nullptr || listed->deletion_id() != 0))

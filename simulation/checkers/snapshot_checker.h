@@ -17,7 +17,8 @@ class SnapshotChecker {
  public:
   struct State {
     proto::Snapshot snapshot;
-    Epoch epoch;  // Of the cut.
+    Epoch epoch;                 // Of the cut.
+    bool has_ancestors = false;  // In the first record that listed it.
     bool is_acknowledged = false;
     bool is_deletion_requested = false;
     bool is_deletion_acknowledged = false;
@@ -39,6 +40,7 @@ class SnapshotChecker {
   // Checks that snapshot `id` has no write that began after `other_volume` had committed a
   // sequence above its snapshot `other` of the same group.
   void check_group_order(uint64_t id, const SnapshotChecker& other_volume, const State& other);
+  bool has_ancestors(uint64_t id) const { return states_.at(id).has_ancestors; }
   void request_deletion(uint64_t id) { states_.at(id).is_deletion_requested = true; }
   void acknowledge_deletion(uint64_t id);
 

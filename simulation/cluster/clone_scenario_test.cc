@@ -202,6 +202,25 @@ TEST_P(CloneScenarioTest, SnapshotFromBeforeAFlattenProtectsTheParent) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(CloneScenarioTest, FlattenWithoutCopiesKeepsTheAncestorsOfASnapshot) {
+  ASSERT_NO_FATAL_FAILURE(start_clone());
+  for (const SectorRange& window : volume->data.get_windows())
+    cluster->find_guest(*volume)->schedule_request(RequestKind::kWrite, window);
+  ASSERT_TRUE(simulation->run_for(1s));
+  const proto::Snapshot earlier = create_snapshot(*volume);
+  get_client().flatten_volume(*volume);
+  ASSERT_TRUE(wait_for_flatten());
+  ASSERT_EQ(create_snapshot(*volume).sequence(), earlier.sequence());
+  get_client().delete_snapshot(*parent, snapshot);
+  EXPECT_FALSE(wait_for_client());
+
+  get_client().delete_snapshot(*volume, earlier);
+  ASSERT_TRUE(wait_for_client());
+  get_client().delete_snapshot(*parent, snapshot);
+  EXPECT_TRUE(wait_for_client());
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 TEST_P(CloneScenarioTest, FlattenKeepsTheParentOfASnapshotThatWasRolledBack) {
   ASSERT_NO_FATAL_FAILURE(start_clone());
   ASSERT_TRUE(write_block(*first_peer));

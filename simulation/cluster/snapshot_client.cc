@@ -86,6 +86,12 @@ void SnapshotClient::send_random_command() {
 void SnapshotClient::send_clone_command(MonitoredVolume& volume) {
   Random& random = environment_.get_random();
   const auto& snapshots = volume.record.snapshots();
+  if (volume.record.lineage().has_flattened_sequence() && random.draw_boolean()) {
+    const proto::Ancestor& ancestor = volume.record.lineage().ancestors(0);
+    MonitoredVolume& parent = cluster_.monitor.get_volume(VolumeId(ancestor.volume_id()));
+    if (const auto* snapshot = metadata::find_snapshot(parent.record, ancestor.snapshot_id()))
+      return delete_snapshot(parent, *snapshot);
+  }
   if (snapshots.empty() || (volume.record.has_lineage() && random.draw_boolean(0.3)))
     return flatten_volume(volume);
   const proto::Snapshot snapshot = snapshots[static_cast<int>(random.draw_index(snapshots.size()))];
@@ -199,7 +205,7 @@ std::unique_ptr<SnapshotReader> SnapshotClient::open_reader(const proto::Ancesto
 void SnapshotClient::read_snapshot(MonitoredVolume& volume, const proto::Snapshot& snapshot) {
   reads_.push_front({volume, snapshot.id(), list_window_ranges(volume, snapshot.size_bytes()),
                      add_ancestors(open_reader(metadata::make_ancestor(volume.record, snapshot)),
-                                   metadata::get_ancestors(volume.record, snapshot.sequence()),
+                                   metadata::get_ancestors(volume.record, snapshot),
                                    std::bind_front(&SnapshotClient::open_reader, this))});
   continue_read(reads_.begin());
 }

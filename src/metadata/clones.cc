@@ -16,6 +16,23 @@ const Ancestors& get_ancestors(const proto::VolumeRecord& record, uint64_t seque
   return (is_flat ? proto::Lineage::default_instance() : lineage).ancestors();
 }
 
+const Ancestors& get_ancestors(const proto::VolumeRecord& record, const proto::Snapshot& snapshot) {
+  const proto::Lineage& lineage = record.lineage();
+  return std::ranges::count(lineage.dependent_snapshot_ids(), snapshot.id()) != 0
+             ? lineage.ancestors()
+             : get_ancestors(record, snapshot.sequence());
+}
+
+void record_flatten_end(proto::VolumeRecord& record, uint64_t committed_sequence) {
+  proto::Lineage& lineage = *record.mutable_lineage();
+  if (lineage.has_flattened_sequence()) return;
+  lineage.set_flattened_sequence(std::max(committed_sequence, record.snapshot_stamp()));
+  for (const proto::Snapshot& snapshot : record.snapshots()) {
+    if (snapshot.sequence() == lineage.flattened_sequence())
+      lineage.add_dependent_snapshot_ids(snapshot.id());
+  }
+}
+
 std::string get_parent_name(const proto::VolumeRecord& record) {
   const Ancestors& ancestors =
       record.lineage().is_flattening() ? record.lineage().ancestors() : get_ancestors(record);
@@ -23,10 +40,9 @@ std::string get_parent_name(const proto::VolumeRecord& record) {
 }
 
 const proto::Ancestor* find_required_parent(const proto::VolumeRecord& record) {
-  const bool has_dependent_snapshot =
-      std::ranges::any_of(record.snapshots(), [&](const proto::Snapshot& snapshot) {
-        return !get_ancestors(record, snapshot.sequence()).empty();
-      });
+  const bool has_dependent_snapshot = std::ranges::any_of(
+      record.snapshots(),
+      [&](const proto::Snapshot& snapshot) { return !get_ancestors(record, snapshot).empty(); });
   if (!has_dependent_snapshot && get_parent_name(record).empty()) return nullptr;
   return &record.lineage().ancestors(0);
 }
@@ -46,7 +62,7 @@ absl::StatusOr<Ancestors> list_layers(const proto::VolumeRecord& record,
   REMORA_ASSIGN_OR_RETURN(const auto snapshot, get_usable_snapshot(record, snapshot_name));
   Ancestors layers;
   *layers.Add() = make_ancestor(record, snapshot);
-  layers.MergeFrom(get_ancestors(record, snapshot.sequence()));
+  layers.MergeFrom(get_ancestors(record, snapshot));
   return layers;
 }
 

@@ -15,6 +15,11 @@ using Ancestors = google::protobuf::RepeatedPtrField<proto::Ancestor>;
 
 // Returns the ancestors that the volume's content at `sequence` depends on.
 const Ancestors& get_ancestors(const proto::VolumeRecord& record, uint64_t sequence = UINT64_MAX);
+// The result never changes, because clones and open readers of the snapshot keep a copy of it.
+const Ancestors& get_ancestors(const proto::VolumeRecord& record, const proto::Snapshot& snapshot);
+// Records that the volume inherits nothing from `committed_sequence` on, unless it has a later
+// snapshot. Does nothing if the record has a `flattened_sequence`.
+void record_flatten_end(proto::VolumeRecord& record, uint64_t committed_sequence);
 // Returns VOLUME@SNAPSHOT until a flatten has finished, and otherwise an empty string.
 std::string get_parent_name(const proto::VolumeRecord& record);
 // Returns null unless the volume or one of its snapshots needs a parent. That parent's own record

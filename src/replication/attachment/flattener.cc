@@ -75,9 +75,8 @@ void Flattener::record_end() {
       {},
       [is_sequence_recorded,
        sequence = owner_.get_stream().get_commit_point()](proto::VolumeRecord& record) {
-        proto::Lineage& lineage = *record.mutable_lineage();
-        if (!lineage.has_flattened_sequence()) lineage.set_flattened_sequence(sequence.value());
-        if (is_sequence_recorded) lineage.clear_is_flattening();
+        metadata::record_flatten_end(record, sequence.value());
+        if (is_sequence_recorded) record.mutable_lineage()->clear_is_flattening();
         return absl::OkStatus();
       },
       lifetime_.guard(schedule_retry));

@@ -24,8 +24,7 @@ std::unique_ptr<SnapshotReader> open_content_reader(const HostContext& host,
                                                     const proto::VolumeRecord& record,
                                                     const proto::Snapshot& snapshot) {
   return add_ancestors(open_member_reader(host, record, snapshot),
-                       metadata::get_ancestors(record, snapshot.sequence()),
-                       make_cache_opener(host));
+                       metadata::get_ancestors(record, snapshot), make_cache_opener(host));
 }
 
 }  // namespace remora
