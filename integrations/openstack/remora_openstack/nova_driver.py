@@ -4,6 +4,9 @@ libvirt's hook attaches, migrates and detaches the volumes. This module only des
 and announces a hot-plug to remora. It makes no decision about ownership.
 """
 
+import json
+import uuid
+from collections.abc import Sequence
 from pathlib import PurePath
 from typing import Any
 
@@ -13,6 +16,7 @@ from nova.conf import CONF
 from nova.privsep import remora as privileged
 from nova.virt.libvirt import config, driver, migration
 from nova.virt.libvirt.volume import volume
+from nova.volume import cinder
 from oslo_concurrency import processutils
 from oslo_config import cfg
 from oslo_log import log
@@ -86,6 +90,17 @@ def list_remora_sockets(guest: Any) -> list[PurePath]:
     return [PurePath(disk.remora_socket) for disk in guest.get_all_disks() if disk.remora_socket]
 
 
+def delete_other_attachments(context: Any, instance: Any, mapping: Any) -> None:
+    """Deletes the instance's attachments of the volume, except that of the block device mapping."""
+    # Later API versions reject `all_tenants` from a user who is no administrator.
+    client = cinder.cinderclient(context, "3.27", skip_version_check=True)
+    for attachment in client.attachments.list(
+            search_opts={"volume_id": mapping.volume_id, "all_tenants": True}):
+        if (attachment.volume_id == mapping.volume_id and attachment.instance == instance.uuid
+                and attachment.id != mapping.attachment_id):
+            cinder.API().attachment_delete(context, attachment.id)
+
+
 class RemoraVolumeDriver(volume.LibvirtBaseVolumeDriver):
     def __init__(self, host: Any) -> None:
         super().__init__(host, is_block_dev=False)
@@ -136,7 +151,8 @@ class RemoraComputeDriver(driver.LibvirtDriver):
                 LOG.warning("Domain %s cannot migrate: %s", guest.name, error.stderr)
 
     def get_volume_connector(self, instance: Any) -> Json:
-        return {**super().get_volume_connector(instance),
+        """The id lets Cinder's driver distinguish two connections of one host."""
+        return {**super().get_volume_connector(instance), "remora_connection_id": str(uuid.uuid4()),
                 "remora_host": CONF.remora.host or CONF.host}
 
     def attach_volume(self, context: Any, connection_info: Json, instance: Any, *arguments: Any,
@@ -148,6 +164,27 @@ class RemoraComputeDriver(driver.LibvirtDriver):
             if connection_info["driver_volume_type"] == "remora":
                 self._disconnect_volume(context, connection_info, instance)
             raise
+
+    def rebuild(self, context: Any, instance: Any, bdms: Sequence[Any], evacuate: bool,
+                **options: Any) -> None:
+        """An unfinished live migration leaves a second connection, with which Cinder would neither
+        fence the old instance nor connect the new one."""
+        for mapping in bdms if evacuate else []:
+            connection_info = json.loads(mapping.connection_info or "null") or {}
+            if mapping.attachment_id and connection_info.get("driver_volume_type") == "remora":
+                delete_other_attachments(context, instance, mapping)
+        raise NotImplementedError  # Nova then runs its own rebuild.
+
+    def swap_volume(self, context: Any, old_connection_info: Json, new_connection_info: Json,
+                    *arguments: Any, **options: Any) -> None:
+        """After the guest has switched disks, Nova and Cinder take any error for a failed swap.
+        They then return to the old volume, which lacks the guest's latest writes."""
+        if "remora" in (old_connection_info["driver_volume_type"],
+                        new_connection_info["driver_volume_type"]):
+            raise NotImplementedError("remora does not support swapping an attached volume, or "
+                                      "migrating it between backends")
+        super().swap_volume(context, old_connection_info, new_connection_info, *arguments,
+                            **options)
 
     def extend_volume(self, context: Any, connection_info: Json, instance: Any,
                       requested_size: int) -> None:
