@@ -21,12 +21,15 @@ migrations and their failures as without OpenStack. Two things remain for Cinder
 | Only if the host's daemon is down | An evacuation from a host whose `nova-compute` is dead, but whose daemon runs, would fail. |
 | **In Cinder, for the last connection, and only its host** | Chosen. A migration always has two connections, and an evacuation ends the only one first. It needed `volume detach --host`. |
 
+[L90](bugs/L90-last-connection-keeps-a-writer.md) later showed that the last connection's host need not be the owner.
+
 ## Deleting parents
 
 Cinder deletes snapshots and volumes that have clones; remora refuses. Flattening the clones would make a deletion copy all their data, and
 fails for a clone with snapshots. So such an object stays until its last clone goes. A volume is marked with a label. Snapshots have none,
 and a volume's 512 bytes of labels would hold about ten marks, so their mark is Cinder's own row with `deleted` set. A missing row marks
-nothing: a purge then leaks a snapshot until its volume is deleted, but a restored database deletes no data.
+nothing: a purge then leaks a snapshot until its volume is deleted, but a restored database deletes no data. That was wrong: see
+[the records of deletions](cinder-deletion-records.md).
 
 ## What Nova lacks
 

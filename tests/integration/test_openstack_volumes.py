@@ -1,9 +1,10 @@
 """The Cinder driver's logic, without OpenStack, with a role that manages only volumes."""
 
+import uuid
 from contextlib import nullcontext
 
 import pytest
-from remora_openstack import cli, volume_store
+from remora_openstack import cli, deletions, volume_store
 from remora_openstack.volume_store import VolumeSpec, VolumeStore
 
 from tests.support.cluster import BUILD_DIRECTORY, GIB
@@ -21,15 +22,10 @@ class LossyCli(cli.Cli):
 
 
 @pytest.fixture
-def deleted_snapshots():
-    return set()
-
-
-@pytest.fixture
-def store(cluster, deleted_snapshots):
+def store(cluster):
     lossy_cli = LossyCli(str(cluster.directory / "clients/volume-manager"),
                          str(BUILD_DIRECTORY / "remora"))
-    return VolumeStore(lossy_cli, "host0", deleted_snapshots.__contains__, nullcontext)
+    return VolumeStore(lossy_cli, "host0", lambda name: False, nullcontext)
 
 
 def make_spec(name, size_gib=1, **limits):
@@ -74,7 +70,7 @@ def test_snapshots_and_clones_keep_their_content(cluster, store, tmp_path):
     assert store.get_capacity()["provisioned_capacity_gb"] == 6
 
 
-def test_deleted_parents_stay_until_their_last_clone_is_deleted(cluster, store, deleted_snapshots):
+def test_deleted_parents_stay_until_their_last_clone_is_deleted(cluster, store):
     store.create_volume(make_spec("db"))
     access_volume(cluster, "db", "data")
     store.create_snapshots(["db@deleted"])
@@ -82,7 +78,6 @@ def test_deleted_parents_stay_until_their_last_clone_is_deleted(cluster, store, 
     store.clone_snapshot("db@deleted", make_spec("child"))
     store.clone_volumes({"child": make_spec("grandchild")})
     store.delete_snapshot("db@deleted")
-    deleted_snapshots.add("deleted")
     store.delete_volume("child")
     store.collect_garbage(0)
     assert access_volume(cluster, "grandchild") == "data"
@@ -95,13 +90,14 @@ def test_garbage_collection_finishes_interrupted_calls_only(cluster, store, monk
     for name in ("live", "deleted"):
         store.create_volume(make_spec(name))
     cluster.run("volume create foreign --size 4MiB")
-    store.create_snapshots(["live@clone-absent", "foreign@clone-absent"])
+    source = f"clone-volume-{uuid.uuid4()}"
+    store.create_snapshots([f"live@{source}", f"foreign@{source}"])
     store.create_snapshots(["live@kept"])
     cluster.run("volume label deleted cinder.state=deleted")
     store.collect_garbage(0)
-    kept_objects = ["foreign", "foreign@clone-absent", "live", "live@kept"]
-    assert list_objects(cluster) == sorted([*kept_objects, "live@clone-absent"])
-    monkeypatch.setattr(volume_store, "CLONE_SOURCE_LIFETIME_S", 0)
+    kept_objects = ["foreign", f"foreign@{source}", "live", "live@kept"]
+    assert list_objects(cluster) == sorted([*kept_objects, f"live@{source}"])
+    monkeypatch.setattr(deletions, "CLONE_SOURCE_LIFETIME_S", 0)
     store.collect_garbage(0)
     assert list_objects(cluster) == kept_objects
 
@@ -142,7 +138,7 @@ def test_only_the_last_connection_fences_its_host(cluster, store):
     handle = connect_nbd(uri)
     store.connect_host("db", "host2", [])
     for host, connected_hosts in [("host1", ["host1", "host2"]), ("host1", ["host1", "host1"]),
-                                  ("host2", ["host2"])]:
+                                  ("host2", [])]:
         store.disconnect_host("db", host, connected_hosts)
         handle.pwrite(bytes(512), 0)
     with pytest.raises(cli.CommandError, match="attached to host host1"):

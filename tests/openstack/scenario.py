@@ -51,7 +51,7 @@ def log_state_on_failure(cloud: Cloud, server: Server, instance: Instance) -> It
 def boot_server(cloud: Cloud, name: str, host: str) -> Server:
     with report_duration(f"{name}: created a boot volume from the image"):
         volume_id = cloud.api.create_volume(imageRef=cloud.image_id)
-    assert get_volume_status(cloud, volume_id)["parent"].startswith(f"image-{cloud.image_id}@")
+    assert get_volume_status(cloud, volume_id)["parent"].startswith(f"image-{cloud.image_id}-")
     with report_duration(f"{name}: booted from it on {host}"):
         server_id = cloud.api.call("POST", "compute/servers", {"server": {
             "name": name, "flavorRef": cloud.flavor_id, "networks": "none", "host": host,

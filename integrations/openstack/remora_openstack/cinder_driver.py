@@ -1,6 +1,7 @@
 """`volume_driver = remora_openstack.cinder_driver.RemoraDriver`."""
 
 import os
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any
@@ -9,14 +10,17 @@ from cinder import context as cinder_context
 from cinder import coordination, exception, objects
 from cinder.image import image_utils
 from cinder.volume import configuration, driver, volume_types, volume_utils
+from oslo_concurrency import lockutils
 from oslo_config import cfg
 from oslo_service import loopingcall
 
 from remora_openstack.cli import Cli, CommandError, Json
+from remora_openstack.deletions import UUID_PATTERN
 from remora_openstack.volume_store import VolumeSpec, VolumeStore
 
 GARBAGE_COLLECTION_INTERVAL_S = 600
 CONNECTOR_HOST_KEY = "remora_host"  # nova_driver.py sets it.
+CONNECTOR_ENDED_KEY = "remora_is_ended"  # Set once the driver has ended the connection.
 
 OPTIONS = [
     cfg.StrOpt("remora_cluster_directory", default="/etc/cinder/remora",
@@ -45,14 +49,19 @@ def make_spec(volume: Any, type_id: str | None = None) -> VolumeSpec:
                       int(limits.get("total_iops_sec", 0)), int(limits.get("total_bytes_sec", 0)))
 
 
-def is_snapshot_deleted(name: str) -> bool:
-    """False if the database has no row for it."""
-    prefix = cfg.CONF.snapshot_name_template.partition("%")[0]
-    try:
-        return bool(objects.Snapshot.get_by_id(cinder_context.get_admin_context(read_deleted="yes"),
-                                               name.removeprefix(prefix)).deleted)
-    except exception.SnapshotNotFound:
+def has_database_row(name: str) -> bool:
+    """`name` is VOLUME or VOLUME@NAME. A row whose deletion has begun does not count."""
+    match = re.search(UUID_PATTERN, name.rpartition("@")[2])
+    if not match:
         return False
+    context = cinder_context.get_admin_context()
+    if "@" in name:
+        rows = list(objects.SnapshotList.get_all(context, {"id": match[0]}))
+    else:  # After a migration, a volume's name has the id of another row.
+        rows = [row for key in ("id", "_name_id")
+                for row in objects.VolumeList.get_all(context, filters={key: match[0]})
+                if row.name == name]
+    return any(row.status != "deleting" for row in rows)
 
 
 def lock_image(name: str) -> AbstractContextManager[object]:
@@ -60,11 +69,43 @@ def lock_image(name: str) -> AbstractContextManager[object]:
     return lock
 
 
-def list_connected_hosts(volume: Any) -> list[str]:
+def lock_volume(volume: Any) -> AbstractContextManager[object]:
+    """One process serves a backend's volumes, so the lock is in memory."""
+    lock: AbstractContextManager[object] = lockutils.lock(f"remora-{volume.id}")
+    return lock
+
+
+def list_attachments(volume: Any) -> list[Any]:
+    return list(objects.VolumeAttachmentList.get_all_by_volume_id(
+        cinder_context.get_admin_context(), volume.id))
+
+
+def list_connected_hosts(attachments: Sequence[Any]) -> list[str]:
     """Has an element for each of Cinder's attachments that has a connector."""
-    attachments = objects.VolumeAttachmentList.get_all_by_volume_id(
-        cinder_context.get_admin_context(), volume.id)
     return [entry.connector.get(CONNECTOR_HOST_KEY, "") for entry in attachments if entry.connector]
+
+
+def record_connection(attachments: Sequence[Any], connector: Json) -> None:
+    """Cinder stores this only after the driver has returned, and deletes an attachment without a
+    connector without calling the driver. After a kill, the volume would thus stay attached."""
+    if len(attachments) == 1 and attachments[0].attach_status == "reserved":
+        attachments[0].connector, attachments[0].attach_status = connector, "attaching"
+        attachments[0].save()
+
+
+def record_disconnection(attachments: Sequence[Any], connector: Json) -> list[Any]:
+    """Returns `attachments` without the other connections that have ended.
+
+    Cinder deletes a row only after the driver has returned, so each of two concurrent calls finds
+    the other's. Cinder does not name the attachment, so equal connectors are not marked.
+    """
+    remaining = [entry for entry in attachments if entry.connector and (
+        entry.connector == connector or not entry.connector.get(CONNECTOR_ENDED_KEY))]
+    matches = [entry for entry in remaining if entry.connector == connector]
+    if len(remaining) > 1 and len(matches) == 1:
+        matches[0].connector = {**connector, CONNECTOR_ENDED_KEY: True}
+        matches[0].save()
+    return remaining
 
 
 @contextmanager
@@ -83,7 +124,7 @@ class RemoraDriver(driver.VolumeDriver):
         super().__init__(*arguments, **options)
         self.configuration.append_config_values(OPTIONS)
         self._cli = Cli(self.configuration.remora_cluster_directory)
-        self._store = VolumeStore(self._cli, self.configuration.remora_host, is_snapshot_deleted,
+        self._store = VolumeStore(self._cli, self.configuration.remora_host, has_database_row,
                                   lock_image)
 
     @staticmethod
@@ -116,13 +157,17 @@ class RemoraDriver(driver.VolumeDriver):
 
     def delete_volume(self, volume: Any) -> None:
         try:
-            self._store.delete_volume(volume.name)
+            with lock_volume(volume):
+                self._store.delete_volume(volume.name)
         except CommandError as error:
             if error.code != "failed_precondition":
                 raise
             if self._store.find_volume(volume.name).get("owner") is None:
                 raise
             raise exception.VolumeIsBusy(volume_name=volume.name) from error
+
+    def unmanage(self, volume: Any) -> None:
+        self._store.unmanage_volume(volume.name)
 
     def extend_volume(self, volume: Any, new_size: int) -> None:
         self._store.resize_volume(volume.name, new_size)
@@ -132,7 +177,7 @@ class RemoraDriver(driver.VolumeDriver):
         return True
 
     def accept_transfer(self, context: Any, volume: Any, new_user: str, new_project: str) -> None:
-        self._cli.run_command("volume", "label", volume.name, f"project={new_project}")
+        self._store.change_project(volume.name, new_project)
 
     def create_snapshot(self, snapshot: Any) -> None:
         self._store.create_snapshots([format_snapshot(snapshot)])
@@ -140,8 +185,12 @@ class RemoraDriver(driver.VolumeDriver):
     def delete_snapshot(self, snapshot: Any) -> None:
         self._store.delete_snapshot(format_snapshot(snapshot))
 
+    def unmanage_snapshot(self, snapshot: Any) -> None:
+        self._store.unmanage_snapshot(format_snapshot(snapshot))
+
     def revert_to_snapshot(self, context: Any, volume: Any, snapshot: Any) -> None:
-        self._store.roll_back_volume(format_snapshot(snapshot))
+        with lock_volume(volume):
+            self._store.roll_back_volume(format_snapshot(snapshot))
 
     def snapshot_revert_use_temp_snapshot(self) -> bool:
         """An interrupted rollback is finished by its repetition."""
@@ -173,16 +222,17 @@ class RemoraDriver(driver.VolumeDriver):
 
     def clone_image(self, context: Any, volume: Any, image_location: Any, image_meta: Json,
                     image_service: Any) -> tuple[None, bool]:
-        if "img_signature" in image_meta.get("properties", {}):
+        image_key = self._store.make_image_key(image_meta)
+        if image_key is None or "img_signature" in image_meta.get("properties", {}):
             return None, False  # Cinder verifies a signature only in its own download.
         self._store.clone_image(
-            image_meta["id"], make_spec(volume),
+            image_key, make_spec(volume),
             lambda: fetch_raw_image(context, image_service, image_meta["id"], volume))
         return None, True
 
     def copy_image_to_volume(self, context: Any, volume: Any, image_service: Any, image_id: str,
                              **options: Any) -> None:
-        with fetch_raw_image(context, image_service, image_id, volume) as path:
+        with fetch_raw_image(context, image_service, image_id, volume) as path, lock_volume(volume):
             self._store.write_image(volume.name, path)
 
     def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any,
@@ -197,18 +247,23 @@ class RemoraDriver(driver.VolumeDriver):
             raise exception.InvalidConnectorException(missing=CONNECTOR_HOST_KEY)
 
     def initialize_connection(self, volume: Any, connector: Json, **options: Any) -> Json:
-        self._store.connect_host(volume.name, connector[CONNECTOR_HOST_KEY],
-                                 list_connected_hosts(volume))
+        with lock_volume(volume):
+            attachments = list_attachments(volume)
+            self._store.connect_host(volume.name, connector[CONNECTOR_HOST_KEY],
+                                     list_connected_hosts(attachments),
+                                     lambda: record_connection(attachments, connector))
         return {"driver_volume_type": "remora",
                 "data": {"name": volume.name, "volume_id": volume.id, "discard": True,
                          "frontend": self.configuration.remora_frontend}}
 
     def terminate_connection(self, volume: Any, connector: Json | None, **options: Any) -> None:
-        if not connector:  # An administrator's forced detach.
-            self._store.fence_volume(volume.name, None)
-        elif CONNECTOR_HOST_KEY in connector:
-            self._store.disconnect_host(volume.name, connector[CONNECTOR_HOST_KEY],
-                                        list_connected_hosts(volume))
+        with lock_volume(volume):
+            if not connector:  # An administrator's forced detach.
+                self._store.fence_volume(volume.name, None)
+            elif CONNECTOR_HOST_KEY in connector:
+                attachments = record_disconnection(list_attachments(volume), connector)
+                self._store.disconnect_host(volume.name, connector[CONNECTOR_HOST_KEY],
+                                            list_connected_hosts(attachments))
 
     # The owner's daemon creates and removes the sockets.
     def create_export(self, context: Any, volume: Any, connector: Json) -> None:

@@ -1,31 +1,36 @@
 """Cinder's volumes, snapshots and cached images in a remora cluster. Imports nothing of OpenStack.
 
 Every method can be repeated after a lost reply or a crash. Cinder's names contain a UUID, so an
-object that already exists is the result of an earlier attempt.
-
-Cinder may delete a snapshot or a volume that has clones, and remora may not. Such an object stays
-until its last clone is deleted. Only a record of its deletion makes it garbage, never the absence
-of a record, so an outdated Cinder database loses no data.
+object that already exists is the result of an earlier attempt. The caller serializes the calls that
+connect, disconnect, overwrite or delete one volume.
 """
 
+import itertools
+import os
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
-from remora_openstack.cli import Cli, CommandError, Json
+from remora_openstack import attachments
+from remora_openstack.cli import (EXISTS, MISSING, Cli, CommandError, Json, log_command_error,
+                                  retry_transient_errors)
+from remora_openstack.deletions import (CLONE_SOURCE_PREFIX, STATE_LABEL_KEY, Deletions,
+                                        compute_digest, get_age_s)
 
 GIB = 2**30
 COPY_COUNT = 3
-STATE_LABEL_KEY = "cinder.state"  # Its value is live, deleted or image.
-CLONE_SOURCE_PREFIX = "clone-"  # Of the snapshot that is taken only to clone a volume.
 IMAGE_SNAPSHOT_NAME = "base"
+IMPORT_HOST_LABEL_KEY = "cinder.import-host"
+IMPORT_TIME_LABEL_KEY = "cinder.import-time"  # In seconds since the epoch.
+# Another machine's lock may be local to it, so a younger import of that machine may be running.
+MAX_IMPORT_DURATION_S = 86400
+# Glance's fields that determine an image's raw content. A tenant can choose a purged image's id,
+# and state any hash for an image at an external location, but cannot choose `created_at`.
+IMAGE_IDENTITY_KEYS = ("id", "created_at", "os_hash_algo", "os_hash_value", "checksum", "size",
+                       "disk_format", "container_format")
 # A new clone with this many ancestors is flattened, which keeps chains within remora's limit.
 MAX_ANCESTOR_COUNT = 8
-# A younger snapshot without a clone may belong to a call in progress.
-CLONE_SOURCE_LIFETIME_S = 3600
-EXISTS = ("already_exists",)
-MISSING = ("not_found",)
 
 
 @dataclass(frozen=True)
@@ -38,17 +43,17 @@ class VolumeSpec:
 
 
 class VolumeStore:
-    def __init__(self, cli: Cli, host: str, is_snapshot_deleted: Callable[[str], bool],
+    def __init__(self, cli: Cli, host: str, has_database_row: Callable[[str], bool],
                  lock_image: Callable[[str], AbstractContextManager[object]]) -> None:
         """`host` is the remora host of this machine. The callables take remora's names."""
         self._cli = cli
         self._host = host
-        self._is_snapshot_deleted = is_snapshot_deleted
+        self._deletions = Deletions(cli, has_database_row)
         self._lock_image = lock_image
 
     def find_volume(self, name: str) -> Json:
         """Returns {} if the volume does not exist."""
-        return self._cli.run_command("volume", "show", name, ignored_codes=MISSING)
+        return self._cli.find_volume(name)
 
     def create_volume(self, spec: VolumeSpec) -> None:
         self._cli.run_command("volume", "create", *format_spec(spec), ignored_codes=EXISTS)
@@ -57,60 +62,100 @@ class VolumeStore:
         self._cli.run_command("volume", "label", spec.name, *format_labels(spec))
         self._cli.run_command("volume", "limit", spec.name, *format_limits(spec))
 
+    def change_project(self, name: str, project_id: str) -> None:
+        self._cli.run_command("volume", "label", name, f"project={project_id}",
+                              f"{STATE_LABEL_KEY}=live")
+
     def resize_volume(self, name: str, size_gib: int) -> None:
+        self._deletions.cancel_volume_deletion(name)
         self._cli.run_command("volume", "resize", name, f"--size={size_gib}GiB")
 
     def create_snapshots(self, snapshots: Sequence[str]) -> None:
         """Takes all VOLUME@NAME at one instant, or none."""
-        self._cli.run_command("snapshot", "create", *snapshots, ignored_codes=EXISTS)
+        for snapshot in snapshots:
+            self._deletions.cancel_volume_deletion(snapshot.partition("@")[0])
+        attempt_indexes = itertools.count()
+
+        def run_attempt() -> Json:
+            # A failed attempt may have left snapshots that a loss of etcd's data would remove.
+            for snapshot in snapshots if next(attempt_indexes) > 0 else []:
+                self._cli.run_command_once("snapshot", "delete", snapshot, ignored_codes=MISSING)
+            return self._cli.run_command_once("snapshot", "create", *snapshots,
+                                              ignored_codes=EXISTS)
+        retry_transient_errors(run_attempt)
 
     def roll_back_volume(self, snapshot: str) -> None:
-        self._cli.run_command("volume", "rollback", snapshot)
+        self._deletions.cancel_snapshot_deletion(snapshot)
+        attachments.run_transfer(self._cli, snapshot.partition("@")[0],
+                                 "volume", "rollback", snapshot)
 
     def clone_snapshot(self, snapshot: str, spec: VolumeSpec) -> None:
-        clone = self._create_clone(snapshot, spec)
-        if len(list(self._list_ancestors(clone))) >= MAX_ANCESTOR_COUNT:
-            self._cli.run_command("volume", "flatten", spec.name)
+        self._deletions.cancel_snapshot_deletion(snapshot)
+        self._flatten_long_chain(self._create_clone(snapshot, spec))
 
     def clone_volumes(self, specs_by_source: Mapping[str, VolumeSpec]) -> None:
         """The clones have their sources' content of one instant."""
         specs = {f"{source}@{CLONE_SOURCE_PREFIX}{spec.name}": spec
                  for source, spec in specs_by_source.items()}
         self.create_snapshots(list(specs))
-        for snapshot, spec in specs.items():
-            self.clone_snapshot(snapshot, spec)
+        # A snapshot without a clone could expire during a flatten.
+        for clone in [self._create_clone(snapshot, spec) for snapshot, spec in specs.items()]:
+            self._flatten_long_chain(clone)
 
-    def clone_image(self, image_id: str, spec: VolumeSpec,
+    def make_image_key(self, image: Json) -> str | None:
+        """`image` is Glance's description. Returns None if that does not determine the content.
+
+        Each machine has its own keys, because `lock_image` may be local to it.
+        """
+        if not (image.get("os_hash_value") or image.get("checksum")):
+            return None
+        identity = [self._host, *(str(image.get(key)) for key in IMAGE_IDENTITY_KEYS)]
+        return f"{image['id']}-{compute_digest(repr(identity))}"
+
+    def clone_image(self, image_key: str, spec: VolumeSpec,
                     fetch_image: Callable[[], AbstractContextManager[str]]) -> None:
         """`fetch_image` provides the path of a raw image. It runs unless the image is cached."""
-        name = f"image-{image_id}"
+        name = f"image-{image_key}"
         snapshot = f"{name}@{IMAGE_SNAPSHOT_NAME}"
         with self._lock_image(name):
             if self._create_clone(snapshot, spec, MISSING):
                 return
             self._remove_incomplete_image(name)
             with fetch_image() as path:
-                self._cli.run_command_once("volume", "import", name, path, "--format=raw",
-                                           f"--host={self._host}")
-            self._cli.run_command("volume", "label", name, f"{STATE_LABEL_KEY}=image")
+                # Unlike `volume import`, this labels the volume from the start.
+                self._cli.run_command(
+                    "volume", "create", name, f"--size={os.path.getsize(path)}",
+                    f"--host={self._host}", f"--label={STATE_LABEL_KEY}=image",
+                    f"--label={IMPORT_HOST_LABEL_KEY}={self._host}",
+                    f"--label={IMPORT_TIME_LABEL_KEY}={int(time.time())}", ignored_codes=EXISTS)
+                self.write_image(name, path)
             self.create_snapshots([snapshot])
             self._create_clone(snapshot, spec)
 
     def write_image(self, name: str, raw_path: str) -> None:
-        self._cli.run_command_once("volume", "restore", name, raw_path, "--format=raw",
-                                   "--overwrite", f"--host={self._host}")
+        self._deletions.cancel_volume_deletion(name)
+        attachments.run_transfer(self._cli, name, "volume", "restore", name, raw_path,
+                                 "--format=raw", "--overwrite", f"--host={self._host}")
 
     def read_image(self, name: str, raw_path: str) -> None:
+        self._deletions.cancel_volume_deletion(name)
         self._cli.run_command("volume", "export", name, raw_path, "--format=raw", "--overwrite")
 
-    def connect_host(self, name: str, host: str, connected_hosts: Sequence[str]) -> None:
-        """Lets the libvirt hook of `host` use a detached volume. Takes nothing from an owner.
+    def connect_host(self, name: str, host: str, connected_hosts: Sequence[str],
+                     record_connection: Callable[[], None] = lambda: None) -> None:
+        """Lets the libvirt hook of `host` use a detached volume. Takes nothing from a guest.
 
         `connected_hosts` has the host of each of Cinder's connections to the volume. Another host
-        means a live migration, which the hook prepares.
+        means a live migration, which the hook prepares. `record_connection` precedes the attach.
         """
         if not set(connected_hosts) <= {host}:
             return
+        volume = self._deletions.cancel_volume_deletion(name)
+        if volume["is_importing"]:
+            raise CommandError(("volume", "attach", name), "failed_precondition",
+                               "a revert or reimage of the volume has not finished; repeat it")
+        attachments.remove_transfer_attachment(self._cli, volume)
+        record_connection()
         try:
             self._cli.run_command("volume", "attach", name, f"--host={host}")
         except CommandError as error:
@@ -120,59 +165,36 @@ class VolumeStore:
                 raise
 
     def disconnect_host(self, name: str, host: str, connected_hosts: Sequence[str]) -> None:
-        """Fences the host of the last connection, as in an evacuation.
-
-        During a live migration, either host may own the volume on behalf of the other, so only
-        their hooks can tell which one must lose it.
-        """
-        if list(connected_hosts) in ([], [host]):
-            self.fence_volume(name, host)
+        attachments.disconnect_host(self._cli, name, host, connected_hosts)
 
     def fence_volume(self, name: str, host: str | None) -> None:
-        """Ends the access of `host`, or of any host, even if it does not answer."""
-        options = [f"--host={host}"] if host else []
-        self._cli.run_command("volume", "detach", name, "--force", *options, ignored_codes=MISSING)
+        attachments.fence_volume(self._cli, name, host)
+
+    def unmanage_volume(self, name: str) -> None:
+        if self.find_volume(name):
+            self._deletions.cancel_volume_deletion(name)
+
+    def unmanage_snapshot(self, snapshot: str) -> None:
+        if self.find_volume(snapshot.partition("@")[0]):
+            self._deletions.unmanage_snapshot(snapshot)
 
     def delete_snapshot(self, snapshot: str) -> None:
-        """Leaves a snapshot that has clones to the garbage collection."""
-        volume_name, _, name = snapshot.partition("@")
-        for entry in self._list_snapshots(volume_name):
-            if entry["name"] == name:
-                self._delete_unless_cloned(entry)
+        self._deletions.delete_snapshot(snapshot)
 
     def delete_volume(self, name: str) -> None:
-        """Also deletes the ancestors that only this volume needed."""
-        volume = self.find_volume(name)
-        if not volume:
-            return
-        if volume["owner"] is not None:
-            raise CommandError(("volume", "delete", name), "failed_precondition",
-                               f"the volume is attached to host {volume['owner']}")
-        ancestors = list(self._list_ancestors(volume))
-        if not self._delete_with_snapshots(name):
-            self._cli.run_command("volume", "label", name, f"{STATE_LABEL_KEY}=deleted")
-            return
-        for ancestor in ancestors:
-            if not self._collect_volume(ancestor, f"{CLONE_SOURCE_PREFIX}{name}"):
-                break
-            name = ancestor["name"]
+        self._deletions.delete_volume(name)
 
     def collect_garbage(self, image_lifetime_s: float) -> None:
-        """Deletes a cached image that has no clone and is older than `image_lifetime_s`."""
+        """Also deletes a cached image that has no clone and is older than `image_lifetime_s`."""
         snapshots = self._cli.run_command("snapshot", "list")["snapshots"]
+        volumes = self._cli.run_command("volume", "list", f"--label={STATE_LABEL_KEY}")["volumes"]
+        self._deletions.collect_garbage(volumes, snapshots)
         retained_names = {entry["volume"] for entry in snapshots if entry["clone_count"] > 0}
-        unused_snapshots = {entry["volume"]: entry for entry in snapshots
-                            if entry["clone_count"] == 0}
-        for volume in self._cli.run_command(
-                "volume", "list", f"--label={STATE_LABEL_KEY}")["volumes"]:
-            name, state = volume["name"], volume["labels"][STATE_LABEL_KEY]
-            if state == "image":
-                if (name in unused_snapshots
-                        and get_age_s(unused_snapshots[name]) >= image_lifetime_s):
-                    with self._lock_image(name):
-                        self._delete_with_snapshots(name)
-            elif name in unused_snapshots or (state == "deleted" and name not in retained_names):
-                self._collect_volume(volume)
+        for volume in volumes:
+            name = volume["name"]
+            if volume["labels"][STATE_LABEL_KEY] == "image" and name not in retained_names:
+                with log_command_error(f"collect the cached image {name}"), self._lock_image(name):
+                    self._collect_image(volume, image_lifetime_s)
 
     def get_capacity(self) -> Json:
         """Returns Cinder's statistics, in GiB of volume data."""
@@ -184,20 +206,15 @@ class VolumeStore:
                 "provisioned_capacity_gb": round(status["provisioned_bytes"] / unit_bytes, 2),
                 "total_volumes": status["volume_count"]}
 
-    def _list_snapshots(self, name: str) -> list[Json]:
-        output = self._cli.run_command("snapshot", "list", name, ignored_codes=MISSING)
-        return list(output.get("snapshots", []))
-
     def _create_clone(self, snapshot: str, spec: VolumeSpec,
                       ignored_codes: Sequence[str] = ()) -> Json:
         return (self._cli.run_command("volume", "clone", snapshot, *format_spec(spec),
                                       ignored_codes=(*EXISTS, *ignored_codes))
                 or self.find_volume(spec.name))
 
-    def _list_ancestors(self, volume: Json) -> Iterator[Json]:
-        while volume.get("parent") and (volume := self.find_volume(
-                volume["parent"].partition("@")[0])):
-            yield volume
+    def _flatten_long_chain(self, clone: Json) -> None:
+        if len(list(self._cli.list_ancestors(clone))) >= MAX_ANCESTOR_COUNT:
+            self._cli.run_command("volume", "flatten", clone["name"])
 
     def _remove_incomplete_image(self, name: str) -> None:
         """A killed import leaves its volume attached."""
@@ -205,33 +222,15 @@ class VolumeStore:
             self.fence_volume(name, None)
             self._cli.run_command("volume", "delete", name, ignored_codes=MISSING)
 
-    def _delete_unless_cloned(self, snapshot: Json) -> bool:
-        if snapshot["clone_count"] == 0:
-            self._cli.run_command("snapshot", "delete", f"{snapshot['volume']}@{snapshot['name']}",
-                                  ignored_codes=MISSING)
-        return bool(snapshot["clone_count"] == 0)
-
-    def _delete_with_snapshots(self, name: str) -> bool:
-        """Returns false if a clone still needs the volume."""
-        if not all([self._delete_unless_cloned(entry) for entry in self._list_snapshots(name)]):
-            return False
-        self._cli.run_command("volume", "delete", name, ignored_codes=MISSING)
-        return True
-
-    def _collect_volume(self, volume: Json, unused_snapshot_name: str = "") -> bool:
-        """Deletes the volume's garbage. Returns true if that included the volume."""
-        state = volume["labels"].get(STATE_LABEL_KEY)
-        if state == "deleted":
-            return self._delete_with_snapshots(volume["name"])
-        for entry in self._list_snapshots(volume["name"]) if state == "live" else []:
-            if entry["name"].startswith(CLONE_SOURCE_PREFIX):
-                is_garbage = (entry["name"] == unused_snapshot_name
-                              or get_age_s(entry) > CLONE_SOURCE_LIFETIME_S)
-            else:
-                is_garbage = entry["clone_count"] == 0 and self._is_snapshot_deleted(entry["name"])
-            if is_garbage:
-                self._delete_unless_cloned(entry)
-        return False
+    def _collect_image(self, volume: Json, lifetime_s: float) -> None:
+        name, labels = volume["name"], volume["labels"]
+        if snapshots := self._cli.list_snapshots(name):
+            if all(entry["clone_count"] == 0 and get_age_s(entry) >= lifetime_s
+                   for entry in snapshots):
+                self._cli.run_command("volume", "delete", name, ignored_codes=MISSING)
+        elif (labels.get(IMPORT_HOST_LABEL_KEY) == self._host
+              or time.time() - int(labels.get(IMPORT_TIME_LABEL_KEY, 0)) > MAX_IMPORT_DURATION_S):
+            self._remove_incomplete_image(name)
 
 
 def format_spec(spec: VolumeSpec) -> list[str]:
@@ -245,7 +244,3 @@ def format_limits(spec: VolumeSpec) -> list[str]:
 
 def format_labels(spec: VolumeSpec) -> list[str]:
     return [f"{key}={value}" for key, value in {**spec.labels, STATE_LABEL_KEY: "live"}.items()]
-
-
-def get_age_s(snapshot: Json) -> float:
-    return float(time.time() - snapshot["unix_time_us"] / 1e6)
