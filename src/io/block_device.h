@@ -112,6 +112,9 @@ class Export {
   virtual ~Export() = default;
   virtual ExportAddresses get_addresses() const = 0;
   virtual size_t get_connection_count() const = 0;
+  // Runs `done`, possibly at once, when a client's next request would reach the device: after the
+  // writes of closed connections. Destruction drops it.
+  virtual void await_barriers(Callback<void()> done) { done(); }
   // Tells the clients that can be told that the device has grown.
   virtual void handle_resize() {}
   // Replaces the `volume_name` of Exporter::create_export() for new connections.

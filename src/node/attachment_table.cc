@@ -301,6 +301,22 @@ Attachment* AttachmentTable::find_attachment(AttachmentId id) const {
   return entry == entries_.end() ? nullptr : entry->second.attachment.get();
 }
 
+// The read does not enter the guest's queue, where it would outlive the epoch, and pass for a
+// request of a guest that has resumed after its migration.
+void AttachmentTable::admit_read(const Attachment& attachment, const RemoteRead& read,
+                                 Callback<void(Owner&)> start) {
+  Entry& entry = entries_.at(AttachmentId(attachment.get_identity().id()));
+  auto await_writes = [&entry, read, start = std::move(start)]() mutable {
+    entry.attachment->await_repeated_writes(
+        read.offset_bytes, read.size_bytes,
+        [&entry, start = std::move(start)]() mutable { start(*entry.attachment->get_owner()); });
+  };
+  if (!entry.guest_export) return await_writes();
+  entry.guest_export->await_barriers([&entry, read, next = std::move(await_writes)]() mutable {
+    read.is_charged ? entry.device->admit_read(read.size_bytes, std::move(next)) : next();
+  });
+}
+
 ExportAddresses AttachmentTable::get_addresses(AttachmentId id) const {
   const Entry& entry = entries_.at(id);
   return entry.guest_export ? entry.guest_export->get_addresses() : ExportAddresses();

@@ -49,6 +49,16 @@ class AttachmentTable {
     }
     return nullptr;
   }
+  // A read that another host makes through the owner. The default stands for a snapshot or export.
+  struct RemoteRead {
+    uint64_t offset_bytes = 0;
+    uint64_t size_bytes = kMaxVolumeBytes;
+    bool is_charged = false;  // To the volume's I/O limits.
+  };
+  // Runs `start`, possibly at once, when the guest's own read would reach the attachment's serving
+  // owner. Drops it if there is none by then.
+  void admit_read(const Attachment& attachment, const RemoteRead& read,
+                  Callback<void(Owner&)> start);
   OwnershipReporter& get_reporter(AttachmentId id) const { return *entries_.at(id).reporter; }
   DomainWriteGate* find_write_gate(AttachmentId id) const {
     return entries_.contains(id) ? entries_.at(id).write_gate.get() : nullptr;

@@ -70,10 +70,15 @@ void add_cut_handlers(HostContext& host, AttachmentTable& attachments, rpc::Serv
       return responder.fail(absl::AbortedError(fmt::format("host {} does not serve volume {:016x}",
                                                            host.host_name, request.volume_id())));
     }
-    attachment->get_owner()->get_cutter().run_step(
-        request, [responder = std::move(responder)](const auto& cut) mutable {
-          cut.ok() ? responder.reply(*cut) : responder.fail(cut.status());
-        });
+    auto run_step = [request, responder = std::move(responder)](Owner& owner) mutable {
+      owner.get_cutter().run_step(request,
+                                  [responder = std::move(responder)](const auto& cut) mutable {
+                                    cut.ok() ? responder.reply(*cut) : responder.fail(cut.status());
+                                  });
+    };
+    // The hold has chosen the cut, and delays the writes that a barrier would wait for.
+    if (request.step() == Step::STEP_FINISH) return run_step(*attachment->get_owner());
+    attachments.admit_read(*attachment, {}, std::move(run_step));
   });
 }
 

@@ -39,19 +39,33 @@ void release_volume(Owner& owner, const proto::ReleaseRequest& request, rpc::Res
       });
 }
 
-void forward_read(Owner& owner, const proto::ForwardedReadRequest& request,
-                  rpc::Responder responder) {
-  if (owner.get_record().successor().attachment().id() != request.successor_id()) {
+void read_for_successor(Owner& owner, uint64_t successor_id, const ReadQuery& query,
+                        rpc::Responder responder) {
+  if (owner.get_record().successor().attachment().id() != successor_id) {
     return responder.fail(absl::CancelledError("the migration is no longer prepared"));
   }
   if (!owner.get_closer().is_successor_certain())
     return responder.fail(absl::UnavailableError("the preparation is being changed"));
-  const auto query = ReadQuery::decode(view_text(request.query()), owner.get_chunk_count());
-  if (!query.ok()) return responder.fail(query.status());
-  owner.read(*query, [responder = std::move(responder)](IoError error, Bytes result) mutable {
+  owner.read(query, [responder = std::move(responder)](IoError error, Bytes result) mutable {
     if (error != IoError::kNone) return responder.fail(convert_to_status(error));
     responder.reply({.data = result});
   });
+}
+
+void forward_read(AttachmentTable& attachments, const proto::ForwardedReadRequest& request,
+                  rpc::Responder responder) {
+  const Owner* source =
+      find_source(attachments, request.source_id(), request.successor_id(), responder);
+  if (source == nullptr) return;
+  const auto query = ReadQuery::decode(view_text(request.query()), source->get_chunk_count());
+  if (!query.ok()) return responder.fail(query.status());
+  attachments.admit_read(*attachments.find_attachment(AttachmentId(request.source_id())),
+                         {query->first_block.value() * kBlockBytes,
+                          query->block_count * kBlockBytes, query->kind == ReadKind::kData},
+                         [successor_id = request.successor_id(), query = *query,
+                          responder = std::move(responder)](Owner& owner) mutable {
+                           read_for_successor(owner, successor_id, query, std::move(responder));
+                         });
 }
 
 }  // namespace
@@ -64,17 +78,12 @@ void add_handover_handlers(const HostContext& host, AttachmentTable& attachments
       prepare_handover(host, *owner, request, std::move(responder));
     }
   });
-  const auto add_handler = [&](const auto& method, auto handler) {
-    server.add_handler(method,
-                       [&attachments, handler](const auto& request, rpc::Responder responder) {
-                         if (Owner* owner = find_source(attachments, request.source_id(),
-                                                        request.successor_id(), responder)) {
-                           handler(*owner, request, std::move(responder));
-                         }
-                       });
-  };
-  add_handler(rpc::kRelease, release_volume);
-  add_handler(rpc::kForwardRead, forward_read);
+  server.add_handler(rpc::kRelease, [&](const auto& request, rpc::Responder responder) {
+    if (Owner* owner =
+            find_source(attachments, request.source_id(), request.successor_id(), responder))
+      release_volume(*owner, request, std::move(responder));
+  });
+  server.add_handler(rpc::kForwardRead, std::bind_front(forward_read, std::ref(attachments)));
   server.add_handler(rpc::kCheckServing, [&](const auto& request, rpc::Responder responder) {
     if (find_source(attachments, request.attachment_id(), 0, responder) != nullptr)
       responder.reply();

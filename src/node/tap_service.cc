@@ -22,7 +22,17 @@ class TapService {
     if (attachment == nullptr) {
       return responder.fail(absl::AbortedError("the volume's owner has changed or does not serve"));
     }
-    Owner& owner = *attachment->get_owner();
+    if (request.epoch() != 0)
+      return send_records(*attachment->get_owner(), request, std::move(responder));
+    // An export shows no state before the opening of its tap.
+    attachments_.admit_read(
+        *attachment, {}, [this, request, responder = std::move(responder)](Owner& owner) mutable {
+          send_records(owner, request, std::move(responder));
+        });
+  }
+
+ private:
+  void send_records(Owner& owner, const proto::ReadTapRequest& request, rpc::Responder responder) {
     CommitTap& tap = open_tap(owner);
     const Sequence commit_point = owner.get_stream().get_commit_point();
     proto::ReadTapResponse response;
@@ -40,7 +50,6 @@ class TapService {
     responder.reply({.body = view_text(response.SerializeAsString()), .data_buffers = *data});
   }
 
- private:
   CommitTap& open_tap(Owner& owner) {
     std::shared_ptr<CommitTap>& tap = taps_[{VolumeId(owner.get_record().id()), owner.get_epoch()}];
     if (tap) return *tap;

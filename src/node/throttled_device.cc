@@ -77,6 +77,10 @@ void ThrottledDevice::forward_abandoned_writes() {
   for (const auto& write : std::exchange(abandoned_writes_, {})) device_.abandon_write(write);
 }
 
+void ThrottledDevice::admit_read(uint64_t size_bytes, Callback<void()> start) {
+  submit_request(/*is_write=*/false, size_bytes, std::move(start));
+}
+
 void ThrottledDevice::read(uint64_t offset_bytes, Buffer destination, Completion done) {
   const uint64_t size_bytes = destination.size();
   submit_request(

@@ -28,6 +28,8 @@ class ThrottledDevice final : public BlockDevice {
   void set_pause_query(Callback<MigrationPause()> get_pause) { get_pause_ = std::move(get_pause); }
   // Also applies to the requests that wait.
   void set_limits(const proto::IoLimits& limits);
+  // Runs `start` when a read of `size_bytes` would be passed on, and charges for one.
+  void admit_read(uint64_t size_bytes, Callback<void()> start);
   bool has_waiting_request() const { return !waiting_requests_.empty(); }
 
   uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }

@@ -187,7 +187,14 @@ void SocketExport::schedule_update() {
     nbd_server_.update_sessions();
     vhost_server_.update_sessions();
     update_connection_count();
+    for (auto& waiter : std::exchange(barrier_waiters_, {})) await_barriers(std::move(waiter));
   }));
+}
+
+void SocketExport::await_barriers(Callback<void()> done) {
+  if (context_.orphaned_mutation_count == 0 && !has_unhandled_close(/*min_socket_count=*/1))
+    return done();
+  barrier_waiters_.push_back(std::move(done));
 }
 
 // A FIFO without a reader is no approval: its watcher was killed. The daemon ignores SIGPIPE.

@@ -53,6 +53,7 @@ class SocketExport final : public Export,
 
   ExportAddresses get_addresses() const override;
   size_t get_connection_count() const override;
+  void await_barriers(Callback<void()> done) override;
   void handle_resize() override { vhost_server_.announce_size(); }
   void handle_preparation() override { context_.is_awaiting_switchover = true; }
   void handle_preparation_end() override;
@@ -104,6 +105,7 @@ class SocketExport final : public Export,
   std::unique_ptr<Listener> nbd_listener_;
   std::unique_ptr<Listener> vhost_listener_;
   std::vector<pollfd> polled_sockets_;  // Keeps its capacity between calls.
+  std::vector<Callback<void()>> barrier_waiters_;
   SocketAccess access_;
   Timer reservation_timer_{reactor_};
   bool is_mutation_delayed_ = false;

@@ -275,6 +275,23 @@ TEST_F(SocketExporterTest, OrphanedNbdWriteDelaysVhostUserRequests) {
   EXPECT_EQ(device.contents[0], 'v');
 }
 
+TEST_F(SocketExporterTest, OrphanedNbdWriteDelaysRemoteReads) {
+  connect_nbd();
+  device.is_paused = true;
+  send_nbd_request(nbd::Command::kWrite, 0, 512, std::string(512, 'n'));
+  wait_for_pending_count(1);
+  int admitted_count = 0;
+  volume->await_barriers([&] { ++admitted_count; });
+  EXPECT_EQ(admitted_count, 1);
+  nbd_socket = {};
+  volume->await_barriers([&] { ++admitted_count; });  // Before the session has seen the close.
+  run_for(*reactor, 5ms);
+  volume->await_barriers([&] { ++admitted_count; });
+  EXPECT_EQ(admitted_count, 1);
+  device.resume();
+  EXPECT_TRUE(run_until(*reactor, [&] { return admitted_count == 3; }));
+}
+
 // The daemon finds the new request before it finds the close of the old connection.
 class ClosedConnectionTest : public SocketExporterTest {
  protected:

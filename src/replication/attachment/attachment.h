@@ -43,6 +43,10 @@ class Attachment final : public BlockDevice, private Owner::Listener {
     queue_.unblock_reads(offset_bytes, size_bytes);
   }
 
+  // See GuestQueue.
+  void await_repeated_writes(uint64_t offset_bytes, uint64_t size_bytes, Callback<void()> done) {
+    queue_.await_repeated_writes(offset_bytes, size_bytes, std::move(done));
+  }
   // See WritePath.
   void rewrite_block(BlockIndex block, BlockDevice::Completion done) {
     queue_.rewrite_block(block, std::move(done));

@@ -31,9 +31,31 @@ BlockDevice::Completion GuestQueue::track_initial_write(uint64_t offset_bytes, u
   if (has_started_) return done;
   reads_.block_range(offset_bytes, size_bytes);
   return [=, this, done = std::move(done)](IoError error) mutable {
-    reads_.unblock_range(offset_bytes, size_bytes);
+    unblock_reads(offset_bytes, size_bytes);
     done(error);
   };
+}
+
+void GuestQueue::unblock_reads(uint64_t offset_bytes, uint64_t size_bytes) {
+  reads_.unblock_range(offset_bytes, size_bytes);
+  schedule_waiters();
+}
+
+void GuestQueue::await_repeated_writes(uint64_t offset_bytes, uint64_t size_bytes,
+                                       Callback<void()> done) {
+  if (owner_ == nullptr) return;
+  if (reads_.has_reader() && !reads_.is_blocked(offset_bytes, size_bytes)) return done();
+  waiters_.emplace_back([=, this, done = std::move(done)]() mutable {
+    await_repeated_writes(offset_bytes, size_bytes, std::move(done));
+  });
+}
+
+// The stream may be in the middle of a commit.
+void GuestQueue::schedule_waiters() {
+  if (waiters_.empty()) return;
+  waiter_timer_.start(Duration::zero(), [this] {
+    for (Callback<void()>& waiter : std::exchange(waiters_, {})) waiter();
+  });
 }
 
 void GuestQueue::set_owner(Owner* owner) {
@@ -50,11 +72,13 @@ void GuestQueue::set_owner(Owner* owner) {
   reads_.set_reader(nullptr);
   writes_.set_owner(owner);
   start_reads_if_ready();
+  schedule_waiters();
 }
 
 void GuestQueue::start_reads_if_ready() {
-  if (owner_ != nullptr && !reads_.has_reader() && !writes_.has_repeated_records())
-    reads_.set_reader(owner_);
+  if (owner_ == nullptr || reads_.has_reader() || writes_.has_repeated_records()) return;
+  reads_.set_reader(owner_);
+  schedule_waiters();
 }
 
 void GuestQueue::handle_write_progress(Sequence commit_point) {

@@ -18,9 +18,10 @@ class GuestQueue {
   void block_reads(uint64_t offset_bytes, uint64_t size_bytes) {
     reads_.block_range(offset_bytes, size_bytes);
   }
-  void unblock_reads(uint64_t offset_bytes, uint64_t size_bytes) {
-    reads_.unblock_range(offset_bytes, size_bytes);
-  }
+  void unblock_reads(uint64_t offset_bytes, uint64_t size_bytes);
+  // Runs `done`, possibly at once, when a read of the range would reach the owner. Drops it if
+  // there is none.
+  void await_repeated_writes(uint64_t offset_bytes, uint64_t size_bytes, Callback<void()> done);
 
   // Each of these three replaces the effect of the others. `owner` is null or has begun to serve.
   void set_owner(Owner* owner);
@@ -45,6 +46,7 @@ class GuestQueue {
                                               BlockDevice::Completion done);
   void start_flattener_if_requested();
   void start_reads_if_ready();
+  void schedule_waiters();
   void schedule_failures();
   void fail_requests();
 
@@ -57,6 +59,8 @@ class GuestQueue {
   ReadPath reads_;
   WritePath writes_;
   std::optional<Flattener> flattener_;
+  std::vector<Callback<void()>> waiters_;  // Each repeats a call of await_repeated_writes().
+  Timer waiter_timer_{loop_};
   Timer failure_timer_;
 };
 

@@ -64,9 +64,9 @@ void ReadPath::unblock_range(uint64_t offset_bytes, uint64_t size_bytes) {
   start_waiting_parts();
 }
 
-bool ReadPath::is_blocked(const Part& part) const {
+bool ReadPath::is_blocked(uint64_t offset_bytes, uint64_t size_bytes) const {
   return std::ranges::any_of(blocked_ranges_, [&](const auto& range) {
-    return range.first < part.offset_bytes + part.size_bytes && part.offset_bytes < range.second;
+    return range.first < offset_bytes + size_bytes && offset_bytes < range.second;
   });
 }
 

@@ -21,6 +21,7 @@ class ReadPath {
   // No part that overlaps the range starts between these two calls. Ranges may repeat.
   void block_range(uint64_t offset_bytes, uint64_t size_bytes);
   void unblock_range(uint64_t offset_bytes, uint64_t size_bytes);
+  bool is_blocked(uint64_t offset_bytes, uint64_t size_bytes) const;
   // `reader` may be null, and must be replaced before it is destroyed or drops its reads.
   void set_reader(BlockReader* reader);
   bool has_reader() const { return reader_ != nullptr; }
@@ -43,7 +44,7 @@ class ReadPath {
   // Replaces one part of `request` with those that cover the range.
   void add_parts(GuestRequests::Id request, uint64_t offset_bytes, const Buffer& destination,
                  uint64_t max_block_count);
-  bool is_blocked(const Part& part) const;
+  bool is_blocked(const Part& part) const { return is_blocked(part.offset_bytes, part.size_bytes); }
   void split_part(Slot slot);
   void start_waiting_parts();
   void start_part(Slot slot);
