@@ -149,6 +149,7 @@ proto::Ownership make_ownership(const proto::VolumeRecord& record) {
   proto::Ownership ownership;
   ownership.set_epoch(record.epoch());
   ownership.set_successor_id(record.successor().attachment().id());
+  ownership.set_lacks_vm(!record.attachment().has_vm());
   return ownership;
 }
 

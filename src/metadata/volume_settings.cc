@@ -31,6 +31,19 @@ absl::Status validate_io_limits(const proto::IoLimits& limits) {
                         kMaxBytesPerSecond);
 }
 
+absl::Status check_content_is_complete(const proto::VolumeRecord& record) {
+  if (!record.is_importing()) return absl::OkStatus();
+  if (record.rollback_snapshot_id() != 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("the rollback of volume '{}' has not finished; if it was killed, detach the "
+                    "volume and repeat it",
+                    record.name()));
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "the import of volume '{}' has not finished; if it was killed, detach and delete the volume",
+      record.name()));
+}
+
 absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate& update) {
   const uint64_t size_bytes = update.has_size_bytes() ? update.size_bytes() : record.size_bytes();
   REMORA_RETURN_IF_ERROR(validate_volume_size(size_bytes));
@@ -82,6 +95,12 @@ bool is_versioned_update(const proto::VolumeUpdate& update) {
 
 absl::Status apply_update_request(proto::VolumeRecord& record,
                                   const proto::HostUpdateRequest& request) {
+  if (request.has_max_reserved_bytes() && request.update().size_bytes() > record.size_bytes() &&
+      compute_reserved_bytes(record) + (request.update().size_bytes() - record.size_bytes()) >
+          request.max_reserved_bytes()) {
+    return absl::AbortedError(
+        fmt::format("volume '{}' got a snapshot during the command", record.name()));
+  }
   if (!is_versioned_update(request.update())) return apply_update(record, request.update());
   if (request.has_observed_limits_version() &&
       request.observed_limits_version() != record.limits_version()) {

@@ -21,12 +21,17 @@ inline constexpr uint64_t kMaxBytesPerSecond = 100 * kGiB;
 absl::Status validate_volume_size(uint64_t size_bytes);
 absl::Status validate_io_limits(const proto::IoLimits& limits);
 
+// Fails with kFailedPrecondition while an import, restore or rollback has left the content
+// incomplete.
+absl::Status check_content_is_complete(const proto::VolumeRecord& record);
+
 // Idempotent. Leaves `record` unchanged after an error.
 absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate& update);
 // True if the update sets a limit, a label or the zones.
 bool is_versioned_update(const proto::VolumeUpdate& update);
-// As apply_update(), but checks and increments `limits_version` for such an update. The
-// other settings change in one direction only, so a delayed request cannot undo a later one.
+// As apply_update(), but checks `max_reserved_bytes`, and checks and increments `limits_version`
+// for such an update. The other settings change in one direction only, so a delayed request cannot
+// undo a later one.
 absl::Status apply_update_request(proto::VolumeRecord& record,
                                   const proto::HostUpdateRequest& request);
 

@@ -53,13 +53,7 @@ StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMach
     Owner* owner = attachment.get_owner();
     if (!status.ok() || owner->get_effective_record().attachment().vm().uuid() == vm.uuid())
       return done(status);
-    owner->change_settings(
-        command,
-        [vm](proto::VolumeRecord& record) {
-          *record.mutable_attachment()->mutable_vm() = vm;
-          return absl::OkStatus();
-        },
-        std::move(done));
+    owner->get_closer().record_vm(vm, command, std::move(done));
   };
 }
 
@@ -193,10 +187,11 @@ void VolumeCommands::detach_volume(const proto::HostDetachRequest& request,
   const absl::Status ownership_status = check_command_is_current(host_, request, volume.record);
   if (!ownership_status.ok()) return responder.fail(ownership_status);
   attachment->await_serving(
-      [attachment, deadline = get_deadline(host_, request),
+      [attachment, observed = request.observed_ownership(), deadline = get_deadline(host_, request),
        done = rpc::make_status_reply(std::move(responder))](const absl::Status& status) mutable {
-        status.ok() ? attachment->get_owner()->get_closer().detach(deadline, std::move(done))
-                    : done(status);
+        status.ok()
+            ? attachment->get_owner()->get_closer().detach(observed, deadline, std::move(done))
+            : done(status);
       });
 }
 

@@ -68,7 +68,7 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
     const auto action = choose_detach_action(request, volume.record);
     if (!action.ok()) return done(action.status());
     if (*action != OwnershipAction::kNone)
-      return detach_with_retries(volume.record, *action, deadline, std::move(done));
+      return detach_with_retries(request, volume.record, *action, deadline, std::move(done));
     proto::DetachVolumeResponse response;
     response.set_is_attachment_kept(has_guest(volume.record));
     done(response);
@@ -77,7 +77,8 @@ void AttachmentCommands::detach_volume(const proto::DetachVolumeRequest& request
 }
 
 // The client cannot repeat the command, because it might end a later attachment.
-void AttachmentCommands::detach_with_retries(const proto::VolumeRecord& record,
+void AttachmentCommands::detach_with_retries(const proto::DetachVolumeRequest& request,
+                                             const proto::VolumeRecord& record,
                                              OwnershipAction action, CommandDeadline deadline,
                                              DetachCallback done) {
   auto handle_result = [=, this, done = std::move(done)](
@@ -89,7 +90,10 @@ void AttachmentCommands::detach_with_retries(const proto::VolumeRecord& record,
         return done(proto::DetachVolumeResponse());
       if (!volume.ok() || !deadline.check().ok()) return done(result);
       if (volume->record.attachment().id() != record.attachment().id()) return done(result);
-      detach_with_retries(volume->record, action, deadline, std::move(done));
+      // A libvirt domain may have started on the attachment.
+      const absl::Status status = choose_detach_action(request, volume->record).status();
+      if (!status.ok() && volume->record.attachment().has_vm()) return done(status);
+      detach_with_retries(request, volume->record, action, deadline, std::move(done));
     };
     context_.loop.start_timer(
         context_.loop.get_time() + kDetachRetryDelay,

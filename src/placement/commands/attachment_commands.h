@@ -26,7 +26,8 @@ class AttachmentCommands {
  private:
   void attach_on_host(const VersionedVolume& volume, const proto::AttachVolumeRequest& request,
                       CommandDeadline deadline, AttachmentCallback done);
-  void detach_with_retries(const proto::VolumeRecord& record, OwnershipAction action,
+  void detach_with_retries(const proto::DetachVolumeRequest& request,
+                           const proto::VolumeRecord& record, OwnershipAction action,
                            CommandDeadline deadline, DetachCallback done);
   void attempt_detach(const proto::VolumeRecord& record, OwnershipAction action,
                       CommandDeadline deadline, DetachCallback done);

@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
+#include "metadata/volume_settings.h"
 #include "placement/planning/volume_layout.h"
 
 namespace remora::placement {
@@ -173,16 +174,8 @@ absl::Status check_attach(const proto::AttachVolumeRequest& request, const HostV
                           const proto::VolumeRecord& record) {
   REMORA_RETURN_IF_ERROR(check_volume_id(record, request.volume_id()));
   REMORA_RETURN_IF_ERROR(check_maintenance(host, record, /*is_abort=*/false));
-  if (!record.is_importing() || request.transfer_id() != 0) return absl::OkStatus();
-  if (record.rollback_snapshot_id() != 0) {
-    return absl::FailedPreconditionError(
-        fmt::format("the rollback of volume '{}' has not finished; if it was killed, detach the "
-                    "volume and repeat it",
-                    request.name()));
-  }
-  return absl::FailedPreconditionError(fmt::format(
-      "the import of volume '{}' has not finished; if it was killed, detach and delete the volume",
-      request.name()));
+  return request.transfer_id() != 0 ? absl::OkStatus()
+                                    : metadata::check_content_is_complete(record);
 }
 
 absl::Status check_switchover(const proto::MigrateVolumeRequest& request,

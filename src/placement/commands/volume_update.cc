@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include "base/status_macros.h"
+#include "metadata/snapshots.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
 #include "placement/commands/attachment_commands.h"
@@ -49,11 +51,10 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (attempt_count_ == 0) initial_limits_version_ = next.limits_version();
     if (next.limits_version() != initial_limits_version_) needs_new_limits_version_ = false;
     if (status.ok()) status = metadata::apply_update(next, update_);
-    if (status.ok() && attempt_count_ == 0) {
-      hold_ = context_.overcommit.reserve_growth(next);
-      status = hold_.status();
-      status.Update(check_restore_fits(context_.hosts, next, update_.data_bytes()));
-    }
+    if (status.ok() && next.size_bytes() > volume.record.size_bytes())
+      status = reserve_growth(next);
+    if (status.ok() && attempt_count_ == 0)
+      status = check_restore_fits(context_.hosts, next, update_.data_bytes());
     if (!status.ok()) return done_(status);
     // The owner may not have learned the outcome of an earlier command's swap yet.
     const bool needs_owner =
@@ -86,6 +87,15 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
         });
   }
 
+  // A snapshot since the last attempt makes the same size need more.
+  absl::Status reserve_growth(const proto::VolumeRecord& next) {
+    const uint64_t needed_bytes = metadata::compute_reserved_bytes(next);
+    if (needed_bytes <= reserved_bytes_) return absl::OkStatus();
+    REMORA_ASSIGN_OR_RETURN(hold_, context_.overcommit.reserve_growth(next));
+    reserved_bytes_ = needed_bytes;
+    return absl::OkStatus();
+  }
+
   void call_owner(const proto::VolumeRecord& record) {
     proto::HostUpdateRequest request;
     request.set_volume_id(record.id());
@@ -93,6 +103,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     *request.mutable_deadline() =
         context_.monitor.convert_deadline(record.attachment().host(), limits_.deadline);
     request.set_observed_limits_version(record.limits_version());
+    request.set_max_reserved_bytes(reserved_bytes_);
     call_with_token(context_, record.attachment().host(), rpc::kHostUpdateVolume, request,
                     limits_.deadline, kOwnerTimeout,
                     [self = shared_from_this()](const auto& result) {
@@ -119,7 +130,8 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   bool has_owner_confirmed_ = false;
   int attempt_count_ = 0;
   absl::Status last_failure_;
-  absl::StatusOr<OvercommitLimit::Hold> hold_;
+  OvercommitLimit::Hold hold_;
+  uint64_t reserved_bytes_ = 0;  // Of the largest record that the limit has admitted.
 };
 
 }  // namespace

@@ -80,6 +80,31 @@ absl::Status EpochCloser::check_release_can_commit() const {
                   host_.host_name, writer_.get_volume().record.name(), kCopyCount));
 }
 
+// A domain can start on an existing attachment, which changes neither the epoch nor the successor.
+absl::Status EpochCloser::check_vm_is_observed(const proto::Ownership& observed) const {
+  const proto::VolumeRecord& record = writer_.get_volume().record;
+  if (!observed.lacks_vm() || (pending_vm_count_ == 0 && !record.attachment().has_vm()))
+    return absl::OkStatus();
+  return absl::AbortedError(
+      fmt::format("a libvirt domain began to use volume {} during the command", record.name()));
+}
+
+void EpochCloser::record_vm(const proto::VirtualMachine& vm, const CommandContext& command,
+                            StatusCallback done) {
+  if (release_) return done(make_released_error());
+  ++pending_vm_count_;
+  writer_.submit_command_change(
+      command,
+      [vm](proto::VolumeRecord& record) {
+        *record.mutable_attachment()->mutable_vm() = vm;
+        return absl::OkStatus();
+      },
+      [this, done = std::move(done)](const absl::Status& status) mutable {
+        --pending_vm_count_;
+        done(status);
+      });
+}
+
 absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest& request,
                                             const proto::VolumeRecord& record) const {
   const proto::Attachment& attachment = request.successor().attachment();
@@ -248,6 +273,7 @@ void EpochCloser::release_directly(const proto::ReleaseRequest& request,
   }
   const proto::Attachment& attachment = request.direct().attachment();
   absl::Status status = check_command_is_current(host_, request.direct(), record);
+  status.Update(check_vm_is_observed(request.direct().observed_ownership()));
   status.Update(check_identity(attachment));
   status.Update(check_release_can_commit());
   if (!status.ok()) return done(status);
@@ -263,12 +289,12 @@ void EpochCloser::retry_waiting_release() {
   advance_waiting_detach();
 }
 
-void EpochCloser::detach(Instant deadline, StatusCallback done) {
+void EpochCloser::detach(const proto::Ownership& observed, Instant deadline, StatusCallback done) {
   // A takeover needs the record to show this epoch.
   writer_.await_changes(
-      [this, deadline, done = std::move(done)](const absl::Status& status) mutable {
+      [this, observed, deadline, done = std::move(done)](const absl::Status& status) mutable {
         if (!status.ok()) return done(status);
-        waiting_detach_ = {heartbeats_.start_round(), deadline,
+        waiting_detach_ = {observed, heartbeats_.start_round(), deadline,
                            loop_.get_time() + kDetachQuorumTimeout, std::move(done)};
         detach_timer_.start(kDetachQuorumTimeout, [this] {
           if (!check_release_can_commit().ok()) advance_waiting_detach();
@@ -281,6 +307,7 @@ void EpochCloser::detach(Instant deadline, StatusCallback done) {
 void EpochCloser::advance_waiting_detach() {
   if (!waiting_detach_) return;
   absl::Status status = release_ ? make_released_error() : absl::OkStatus();
+  status.Update(check_vm_is_observed(waiting_detach_->observed));
   if (loop_.get_time() >= waiting_detach_->quorum_deadline)
     status.Update(check_release_can_commit());
   if (loop_.get_time() >= waiting_detach_->deadline) status.Update(make_expired_error());

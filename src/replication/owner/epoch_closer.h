@@ -48,7 +48,11 @@ class EpochCloser {
                             ResultCallback<proto::ReleaseResponse> done);
   // Call after every report, while serving.
   void retry_waiting_release();
-  void detach(Instant deadline, StatusCallback done);
+  void detach(const proto::Ownership& observed, Instant deadline, StatusCallback done);
+  // Names the libvirt domain that uses the attachment. Fails with kAborted once a release has
+  // begun.
+  void record_vm(const proto::VirtualMachine& vm, const CommandContext& command,
+                 StatusCallback done);
   // Call after every commit.
   void advance();
 
@@ -58,6 +62,7 @@ class EpochCloser {
     ResultCallback<proto::ReleaseResponse> done;
   };
   struct WaitingDetach {
+    proto::Ownership observed;
     uint64_t round = 0;  // Of the heartbeats that must show a quorum.
     Instant deadline;
     Instant quorum_deadline;
@@ -71,6 +76,7 @@ class EpochCloser {
   absl::Status check_recorded_abort(const proto::VolumeRecord& record) const;
   absl::Status check_release_is_awaited(const proto::ReleaseRequest& request) const;
   absl::Status check_release_can_commit() const;
+  absl::Status check_vm_is_observed(const proto::Ownership& observed) const;
   // For a change that resets `successor_`. Restores that if the change expires.
   void submit_successor_change(const CommandContext& command, RecordWriter::Change change,
                                StatusCallback done);
@@ -98,6 +104,7 @@ class EpochCloser {
   std::optional<WaitingDetach> waiting_detach_;    // Likewise.
   std::optional<Release> release_;
   proto::Successor released_successor_;
+  int pending_vm_count_ = 0;  // Of the calls of record_vm() that have not finished.
   bool is_release_direct_ = false;
   bool is_release_committed_ = false;
   ResultCallback<proto::ReleaseResponse> on_handover_;

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
+#include "metadata/volume_settings.h"
 #include "replication/record/ownership_state.h"
 
 namespace remora {
@@ -48,6 +49,8 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
         fmt::format("host {} was fenced from volume {}", attachment.host(), record.name()));
   }
   if (record.attachment().id() != attachment.id()) {
+    if (!attachment.is_internal() && attachment.transfer_id() == 0)
+      REMORA_RETURN_IF_ERROR(metadata::check_content_is_complete(record));
     if (kind == ClaimKind::kRecovery) {
       if (record.successor().attachment().id() != attachment.id() || record.is_forced()) {
         return absl::AbortedError(fmt::format("volume {} is no longer attached to host {}",
