@@ -84,6 +84,11 @@ CommandChecker::TrackedCommand CommandChecker::classify_command(
   }
   if (method_name == rpc::kDetachVolume.name) {
     const auto& request = dynamic_cast<const proto::DetachVolumeRequest&>(message);
+    if (const uint64_t id = request.transfer_id(); id != 0) {
+      return {request.name(), {}, [id](const VolumeRecord& record) {
+                return record.attachment().transfer_id() != id;
+              }};
+    }
     if (const std::string& host = request.host(); !host.empty()) {
       return {request.name(), {describe_fence(host)}, [host](const VolumeRecord& record) {
                 return (!has_guest(record) || record.attachment().host() != host) &&

@@ -18,6 +18,16 @@ void DataChecker::inherit_sectors(std::vector<SectorRange> windows,
   }
 }
 
+void DataChecker::roll_back_sectors(const std::map<uint64_t, WriteId>& content) {
+  // The rollback's takeover has decided every abandoned write.
+  finish_request({.start = ++environment_.last_tick});
+  const Tick start = ++environment_.last_tick;
+  const Tick now = ++environment_.last_tick;
+  visit_sectors({0, UINT64_MAX}, [&](uint64_t index, SectorHistory& history) {
+    history.add_rollback(content.contains(index) ? content.at(index) : 0, start, now);
+  });
+}
+
 void DataChecker::grow(uint64_t size_bytes) {
   const size_t old_window_count = windows_.size();
   const uint64_t old_sector_count = windows_.empty() ? 0 : windows_.back().end;

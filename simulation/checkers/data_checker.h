@@ -21,6 +21,8 @@ class DataChecker {
   // Replaces all windows, before the first request. `content` has the nonzero sectors.
   void inherit_sectors(std::vector<SectorRange> windows,
                        const std::map<uint64_t, WriteId>& content);
+  // A rollback to `content`, which has the nonzero sectors, has finished.
+  void roll_back_sectors(const std::map<uint64_t, WriteId>& content);
   // Adds windows above the previous size.
   void grow(uint64_t size_bytes);
   // Returns the windows that end at or below `size_bytes`.

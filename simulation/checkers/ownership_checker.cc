@@ -1,5 +1,6 @@
 #include "simulation/checkers/ownership_checker.h"
 
+#include "replication/record/ownership_state.h"
 #include "replication/record/record_changes.h"
 
 namespace remora::sim {
@@ -16,9 +17,14 @@ void OwnershipChecker::handle_record_change(const proto::VolumeRecord& previous,
   const auto add_attachment = [this](const proto::Attachment& attachment) -> AttachmentState& {
     return attachments_
         .try_emplace(AttachmentId(attachment.id()),
-                     AttachmentState{.rank = attachments_.size(), .host = attachment.host()})
+                     AttachmentState{.rank = attachments_.size(),
+                                     .host = attachment.host(),
+                                     .is_transfer = attachment.transfer_id() != 0})
         .first->second;
   };
+  if (record_.is_importing() && has_guest(record_) && record_.attachment().transfer_id() == 0)
+    environment_.report_violation("guest attached to an incomplete volume: volume={}",
+                                  record_.name());
   if (record_.has_successor()) add_attachment(record_.successor().attachment());
   // Nobody knows the URI of a new attachment before its first epoch opens.
   if (record_.has_attachment() && record_.opened_epoch() == record_.epoch()) {

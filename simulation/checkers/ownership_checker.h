@@ -26,6 +26,7 @@ enum class OwnershipCommand : uint8_t {
 // Checks for one volume that
 // - the recorded attachment changes only as an operator's command or a first write allows, so a
 //   fence ends no running guest on another host;
+// - only a transfer gets a volume whose content is incomplete;
 // - a guest's request fails only if its attachment has ended;
 // - a request that starts after its attachment has ended never succeeds.
 // Commands never expire here; CommandChecker checks the times of their effects.
@@ -56,6 +57,8 @@ class OwnershipChecker {
     return attachments_.contains(id) && attachments_.at(id).is_published;
   }
   bool can_write(AttachmentId id) const { return attachments_.at(id).can_write; }
+  // Only the transfer's own client uses such an attachment.
+  bool is_transfer(AttachmentId id) const { return attachments_.at(id).is_transfer; }
   void allow_writes(AttachmentId id) { attachments_.at(id).can_write = true; }
 
   // Returns whether a request that starts now must not succeed.
@@ -79,6 +82,7 @@ class OwnershipChecker {
     // The claim that superseded it is lost with etcd's data, and it has not written since.
     bool is_claim_undone = false;
     std::string host{};
+    bool is_transfer = false;
   };
 
   bool has_command(OwnershipCommand command, const std::string& host = "") const {

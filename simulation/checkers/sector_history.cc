@@ -10,6 +10,14 @@ void SectorHistory::start_write(WriteId id, bool is_zero, Tick now) {
   groups_.push_back({.id = id, .value = is_zero ? 0 : id, .latest_start = now});
 }
 
+void SectorHistory::add_rollback(WriteId value, Tick start, Tick now) {
+  groups_.push_back({.id = start,
+                     .value = value,
+                     .is_applied = true,
+                     .latest_start = start,
+                     .earliest_end = now});
+}
+
 void SectorHistory::end_write(WriteId id, bool is_acknowledged, Tick now) {
   const auto group = std::ranges::find(groups_, id, &Group::id);
   if (group == groups_.end()) return;

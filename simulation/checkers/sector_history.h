@@ -23,6 +23,8 @@ class SectorHistory {
       : groups_{Group{.value = initial_value, .is_applied = true, .earliest_end = 0}} {}
 
   void start_write(WriteId id, bool is_zero, Tick now);
+  // A write of a value that earlier writes may have had too.
+  void add_rollback(WriteId value, Tick start, Tick now);
   // An unacknowledged write took effect before `now` or never will.
   void end_write(WriteId id, bool is_acknowledged, Tick now);
   // Returns false if no linearization lets the read return `value`.

@@ -15,6 +15,8 @@ std::string describe_record(const proto::VolumeRecord& record) {
                                  record.attachment().id(), record.attachment().host());
   if (record.attachment().is_internal()) text += " internal";
   if (record.has_deputy()) text += " deputy@" + record.deputy().host();
+  if (record.attachment().transfer_id() != 0) text += " transfer";
+  if (record.is_importing()) text += " importing";
   if (record.is_forced()) text += " forced";
   if (record.has_missing_proof()) text += " unproven";
   for (const proto::Snapshot& snapshot : record.snapshots()) {
@@ -208,6 +210,11 @@ void VolumeMonitor::apply_record(MonitoredVolume& volume, proto::VolumeRecord ne
   volume.ownership.handle_record_change(previous, is_rebuilt);
   volume.durability.handle_record_change(is_rebuilt);
   volume.snapshots.handle_record_change();
+  if (!is_rebuilt && previous.rollback_snapshot_id() != 0 && !volume.record.is_importing() &&
+      !volume.is_deleted()) {
+    ++environment_.counters["record: rollback finished"];
+    volume.data.roll_back_sectors(volume.snapshots.get_content(previous.rollback_snapshot_id()));
+  }
   if (on_change_ && !volume.is_deleted()) on_change_(volume);
 }
 

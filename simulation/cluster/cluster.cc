@@ -13,7 +13,8 @@ constexpr uint64_t kMaxEventCount = 3'000'000;
 PlacementInstance::PlacementInstance(Environment& environment, const Parameters& parameters,
                                      size_t index)
     : options_{.listen_address = fmt::format("10.0.1.{}:7000", index),
-               .host_replacement_delay = parameters.host_replacement_delay},
+               .host_replacement_delay = parameters.host_replacement_delay,
+               .max_overcommit = parameters.max_overcommit},
       process_(environment.scheduler, fmt::format("placement{}", index)),
       network_(environment.fabric, process_, PeerIdentity{"placement", PeerRole::kAdministrator}),
       key_values_(environment.etcd, process_) {

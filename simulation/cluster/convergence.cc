@@ -96,6 +96,8 @@ std::string describe_volume_divergence(Cluster& cluster, const MonitoredVolume& 
   if (metadata::get_owner(record).is_internal()) return "internal attachment remains";
   if (volume.has_guest() && cluster.find_guest(volume) == nullptr)
     return "attachment has no export";
+  if (record.is_importing() || record.attachment().transfer_id() != 0)
+    return "transfer is unfinished";
   if (record.has_successor()) return "successor remains";
   if (record.lineage().is_flattening()) return "flatten is running";
   if (record.has_attachment() &&

@@ -100,8 +100,14 @@ Host& FaultInjector::draw_host() {
 
 void FaultInjector::schedule_targeted_fault(const MonitoredVolume& volume) {
   if (random_.draw_boolean(0.2)) cluster_.schedule_bursts(1s);
-  if (!is_active_ || !random_.draw_boolean(cluster_.parameters.targeted_fault_probability)) return;
   const proto::VolumeRecord& record = volume.record;
+  if (is_active_ && cluster_.parameters.interrupts_flattens && volume.has_guest() &&
+      record.lineage().is_flattening() && interrupted_flattens_.insert(record.id()).second) {
+    cluster_.schedule_bursts(200ms);
+    return schedule_fault(random_.draw_log_uniform(10us, 1ms),
+                          cluster_.get_host(record.attachment().host()));
+  }
+  if (!is_active_ || !random_.draw_boolean(cluster_.parameters.targeted_fault_probability)) return;
   const std::string host =
       random_.draw_element({record.attachment().host(), record.successor().attachment().host(),
                             random_.draw_element(record.members()).host()});

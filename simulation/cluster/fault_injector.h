@@ -41,6 +41,7 @@ class FaultInjector {
   bool restarts_hosts_ = false;  // Stays set, because ending a fault may crash a host.
   FaultRecoveries recoveries_{environment_.scheduler, cluster_.parameters};
   StorageFaults storage_faults_{cluster_, recoveries_};
+  std::set<uint64_t> interrupted_flattens_;  // By volume id.
   Lifetime lifetime_;
 };
 

@@ -1,6 +1,7 @@
 #include "simulation/cluster/guest.h"
 
 #include "base/check.h"
+#include "simulation/cluster/snapshot_guest.h"
 
 namespace remora::sim {
 namespace {
@@ -41,8 +42,13 @@ size_t Guest::get_connection_count() const {
   return environment_.scheduler.get_time() >= reconnect_time_ || !is_idle() ? 1 : 0;
 }
 
+void Guest::schedule_device_call(Callback<void(BlockDevice&)> call) {
+  exporter_.process_.post(
+      0s, lifetime_.guard([this, call = std::move(call)]() mutable { call(device_); }));
+}
+
 void Guest::schedule_event(GuestEvent event) {
-  exporter_.process_.post(0s, lifetime_.guard([=, this] { device_.handle_guest_event(event); }));
+  schedule_device_call([event](BlockDevice& device) { device.handle_guest_event(event); });
 }
 
 void Guest::schedule_burst(Duration delay) {
@@ -78,7 +84,8 @@ void Guest::schedule_full_check() {
 
 void Guest::start_burst() {
   const Workload& workload = exporter_.workload_;
-  if (!workload.is_running || !volume_.ownership.can_read(id_) || get_connection_count() == 0)
+  if (!workload.is_running || !volume_.ownership.can_read(id_) || get_connection_count() == 0 ||
+      volume_.ownership.is_transfer(id_))
     return;
   Random& random = environment_.get_random();
   for (uint64_t count = random.draw_log_uniform(1, workload.max_queue_depth); count > 0; --count) {
@@ -176,6 +183,11 @@ absl::StatusOr<std::unique_ptr<Export>> GuestExporter::create_export(EventLoop& 
                                                                      const std::string& volume_name,
                                                                      AttachmentId attachment_id,
                                                                      BlockDevice& device) {
+  if (device.is_read_only()) {
+    return std::make_unique<SnapshotGuest>(
+        environment_, process_, workload_,
+        monitor_.get_volume(volume_name.substr(0, volume_name.find('@'))), device);
+  }
   return std::make_unique<Guest>(*this, monitor_.get_volume(volume_name), attachment_id, device);
 }
 

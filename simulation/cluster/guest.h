@@ -47,7 +47,8 @@ class Guest final : public Export, public SwitchoverListener {
 
   uint64_t get_size_bytes() const { return device_.get_size_bytes(); }
 
-  // These four call the device in the host's process.
+  // These five call the device in the host's process.
+  void schedule_device_call(Callback<void(BlockDevice&)> call);
   void schedule_event(GuestEvent event);
   void schedule_burst(Duration delay);
   void schedule_request(RequestKind kind, SectorRange sectors, Callback<void()> on_success = {});

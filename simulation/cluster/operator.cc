@@ -182,7 +182,7 @@ rpc::Channel& Operator::get_leader_channel() {
 
 template <class Request, class Response, class Function>
 void Operator::call_leader(const rpc::Method<Request, Response>& method, const Request& request,
-                           const Function& on_success) {
+                           const Function& on_success, StatusCallback done) {
   const std::string description =
       spdlog::should_log(spdlog::level::info) ? request.ShortDebugString() : "";
   spdlog::info("{} {}", method.name, description);
@@ -190,14 +190,15 @@ void Operator::call_leader(const rpc::Method<Request, Response>& method, const R
   const size_t index = command_checker_.begin_command(method.name, request);
   get_leader_channel().call(
       method, request, kCommandTimeout,
-      [this, index, name = method.name, description,
-       on_success](absl::StatusOr<Response> response) {
+      [this, index, name = method.name, description, on_success,
+       done = std::move(done)](absl::StatusOr<Response> response) mutable {
         spdlog::info("{} {} returned {}", name, description, response.status().ToString());
         ++environment_.counters[fmt::format("command: {}{}", name, response.ok() ? "" : " failed")];
         --pending_count_;
         command_checker_.end_command(index, response.status());
         last_status_ = response.status();
         if (response.ok()) on_success(*response);
+        if (done) done(response.status());
       });
 }
 
@@ -224,6 +225,25 @@ void Operator::attach_volume(MonitoredVolume& volume, const std::string& host, b
   call_leader(rpc::kAttachVolume, request, [&volume](const proto::AttachmentInfo& info) {
     volume.ownership.confirm_owner(Guest::parse_uri(info.nbd_uri()));
   });
+}
+
+void Operator::attach_for_transfer(MonitoredVolume& volume, const std::string& host,
+                                   uint64_t transfer_id, StatusCallback done) {
+  auto request = make_request<proto::AttachVolumeRequest>(volume);
+  request.set_host(host);
+  request.set_transfer_id(transfer_id);
+  volume.ownership.observe_command(OwnershipCommand::kAttach, host);
+  const auto confirm_owner = [&volume](const proto::AttachmentInfo& info) {
+    volume.ownership.confirm_owner(Guest::parse_uri(info.nbd_uri()));
+  };
+  call_leader(rpc::kAttachVolume, request, confirm_owner, std::move(done));
+}
+
+void Operator::detach_transfer(MonitoredVolume& volume, uint64_t transfer_id) {
+  auto request = make_request<proto::DetachVolumeRequest>(volume);
+  request.set_transfer_id(transfer_id);
+  volume.ownership.observe_command(OwnershipCommand::kDetach);
+  call_leader(rpc::kDetachVolume, request, [](const proto::DetachVolumeResponse& /*response*/) {});
 }
 
 void Operator::detach_volume(MonitoredVolume& volume, bool is_forced) {
@@ -311,10 +331,22 @@ void Operator::resize_volume(MonitoredVolume& volume) {
 }
 
 void Operator::repeat_resize(const MonitoredVolume& volume) {
+  set_size(volume, volume.max_size_bytes);
+}
+
+void Operator::set_size(const MonitoredVolume& volume, uint64_t size_bytes) {
   auto request = make_request<proto::VolumeUpdate>(volume);
-  request.set_size_bytes(volume.max_size_bytes);
+  request.set_size_bytes(size_bytes);
   call_leader(rpc::kResizeVolume, request,
               [this](const proto::VolumeSummary& /*summary*/) { cluster_.schedule_bursts(5ms); });
+}
+
+void Operator::start_domain(const MonitoredVolume& volume, StatusCallback done) {
+  auto request = make_request<proto::AttachVolumeRequest>(volume);
+  request.set_host(volume.record.attachment().host());
+  request.mutable_vm()->set_uuid("domain");
+  call_leader(
+      rpc::kAttachVolume, request, [](const proto::AttachmentInfo& /*info*/) {}, std::move(done));
 }
 
 void Operator::force_deletion(const MonitoredVolume& volume) {

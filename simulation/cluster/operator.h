@@ -25,10 +25,19 @@ class Operator {
   void create_volume();
   // `host` is ignored by commands that take none, and `volume` by those that concern a host.
   void send_command(Command command, MonitoredVolume& volume, const std::string& host);
+  // Drops the command if random commands have stopped by then.
+  void schedule_command(Duration max_delay, Command command, MonitoredVolume& volume,
+                        const std::string& host);
+  void attach_for_transfer(MonitoredVolume& volume, const std::string& host, uint64_t transfer_id,
+                           StatusCallback done);
+  void detach_transfer(MonitoredVolume& volume, uint64_t transfer_id);
   // Makes later preparations those of the libvirt hook.
   void set_incoming_domain(std::string uuid) { incoming_domain_uuid_ = std::move(uuid); }
+  // The libvirt hook's attach of a domain that starts on the volume's current attachment.
+  void start_domain(const MonitoredVolume& volume, StatusCallback done);
   void force_deletion(const MonitoredVolume& volume);
   void repeat_resize(const MonitoredVolume& volume);
+  void set_size(const MonitoredVolume& volume, uint64_t size_bytes);
   void limit_volume(MonitoredVolume& volume, uint64_t iops);
   void set_draining(const std::string& host, bool is_draining);
   void remove_host(const std::string& host);
@@ -46,13 +55,10 @@ class Operator {
  private:
   void schedule_random_command();
   void send_random_command();
-  // Drops the command if random commands have stopped by then.
-  void schedule_command(Duration max_delay, Command command, MonitoredVolume& volume,
-                        const std::string& host);
   std::string draw_host(Command command, const MonitoredVolume& volume);
   template <class Request, class Response, class Function>
   void call_leader(const rpc::Method<Request, Response>& method, const Request& request,
-                   const Function& on_success);
+                   const Function& on_success, StatusCallback done = {});
 
   void attach_volume(MonitoredVolume& volume, const std::string& host, bool is_forced);
   void detach_volume(MonitoredVolume& volume, bool is_forced);

@@ -173,6 +173,23 @@ void draw_daemon_options(Random& random, Parameters& parameters) {
 
 }  // namespace
 
+void focus_on_deputies(Parameters& parameters) {
+  parameters.host_count = parameters.domain_count = std::max<size_t>(parameters.host_count, 5);
+  parameters.volume_count = 1;
+  parameters.max_initial_chunk_count = Parameters().max_initial_chunk_count;
+  parameters.fault_phase_duration = 15s;
+  parameters.workload.mean_burst_interval = 300ms;
+  parameters.faults = {Fault::kIsolation, Fault::kIsolation, Fault::kPause};
+  parameters.commands = {Command::kPrepareMigration, Command::kMigrate, Command::kAbortMigration};
+  parameters.mean_fault_interval = 10s;
+  parameters.mean_command_interval = 2s;
+  parameters.max_fault_duration = 10s;
+  parameters.targeted_fault_probability = 0.02;
+  parameters.failover_probability = 0;
+  parameters.host_replacement_delay = 500ms;
+  parameters.interrupts_flattens = true;
+}
+
 Parameters draw_parameters(Random& random) {
   Parameters parameters;
   draw_cluster_size(random, parameters);

@@ -92,7 +92,9 @@ struct Parameters {
   double failover_probability = 0;
   bool loses_metadata = false;  // etcd is emptied or rolled back once, and then recovered.
   bool takes_snapshots = false;
-  bool creates_clones = false;  // Of those snapshots.
+  bool creates_clones = false;       // Of those snapshots.
+  bool interrupts_flattens = false;  // By a fault at the owner, just after the start.
+  bool runs_transfers = false;       // Rollbacks and restores. Snapshots are also attached.
 
   Workload workload;
   NetworkOptions network;
@@ -105,8 +107,11 @@ struct Parameters {
   StoreOptions store;
   NodeOptions node;
   Duration host_replacement_delay{};
+  std::optional<double> max_overcommit;
 };
 
 Parameters draw_parameters(Random& random);
+// The hosts of guests stay cut off until deputies have continued their flattens, and then return.
+void focus_on_deputies(Parameters& parameters);
 
 }  // namespace remora::sim

@@ -69,6 +69,7 @@ bool Simulation::run_faults() {
   faults_.start_faults();
   operator_.start_random_commands();
   if (cluster_.parameters.takes_snapshots) snapshot_client_.start_random_commands();
+  if (cluster_.parameters.runs_transfers) transfer_client_.start_random_commands();
   if (cluster_.parameters.loses_metadata) {
     cluster_.monitor.enable_restore_detection();
     metadata_loss_.schedule_loss(cluster_.parameters.fault_phase_duration);
@@ -76,6 +77,7 @@ bool Simulation::run_faults() {
   if (!run_for(cluster_.parameters.fault_phase_duration)) return false;
   operator_.stop_random_commands();
   snapshot_client_.stop_random_commands();
+  transfer_client_.stop_random_commands();
   faults_.stop_faults();
   return run_for(environment_.get_random().draw_log_uniform(1ms, 1s));
 }
@@ -166,13 +168,14 @@ std::string Simulation::continue_convergence() {
   wait_resolver_.resolve_waits(/*may_remove_host=*/!metadata_loss_.is_pending());
   if (metadata_loss_.is_pending()) return "the metadata is not recovered";
   if (operator_.get_pending_count() == 0) send_recovery_commands();
+  if (transfer_client_.get_pending_count() > 0) return "a transfer is running";
   if (snapshot_client_.get_pending_count() > 0) return "a snapshot command or read is pending";
   const std::string divergence = describe_divergence(cluster_);
   return divergence.empty() && operator_.get_pending_count() > 0 ? "a command is pending"
                                                                  : divergence;
 }
 
-// What remora leaves to the operator: a VM on a lost host, an unfinished migration or
+// What remora leaves to the operator: a VM on a lost host, an unfinished migration, transfer or
 // maintenance, and drains that leave too few hosts.
 void Simulation::send_recovery_commands() {
   const proto::MaintenanceRecord maintenance = read_maintenance_record(cluster_);
@@ -191,6 +194,11 @@ void Simulation::send_recovery_commands() {
   }
   for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
     const proto::VolumeRecord& record = volume->record;
+    if (record.is_importing() || record.attachment().transfer_id() != 0) {
+      if (transfer_client_.get_pending_count() == 0)
+        transfer_client_.repair_volume(*volume, draw_live_host());
+      continue;
+    }
     if (!volume->has_guest()) continue;
     // Half of the VMs on lost hosts restart only once a deputy has repaired their volume.
     if (cluster_.get_host(record.attachment().host()).is_lost() && record.id() % 2 == 0 &&

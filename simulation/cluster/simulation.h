@@ -8,6 +8,7 @@
 #include "simulation/cluster/operator.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/cluster/trace_logger.h"
+#include "simulation/cluster/transfer_client.h"
 #include "simulation/cluster/wait_resolver.h"
 
 namespace remora::sim {
@@ -43,6 +44,7 @@ class Simulation {
   Cluster& get_cluster() { return cluster_; }
   Operator& get_operator() { return operator_; }
   SnapshotClient& get_snapshot_client() { return snapshot_client_; }
+  TransferClient& get_transfer_client() { return transfer_client_; }
   MetadataLoss& get_metadata_loss() { return metadata_loss_; }
   SimulationResult get_result() const;
 
@@ -68,6 +70,7 @@ class Simulation {
   Cluster cluster_;
   Operator operator_{cluster_};
   SnapshotClient snapshot_client_{cluster_, operator_};
+  TransferClient transfer_client_{cluster_, operator_};
   FaultInjector faults_{cluster_, operator_};
   MetadataLoss metadata_loss_{cluster_};
   WaitResolver wait_resolver_{cluster_, operator_};

@@ -72,6 +72,13 @@ void SnapshotClient::send_random_command() {
   if (snapshot_count > 0 && random.draw_boolean(0.6)) {
     const proto::Snapshot& snapshot =
         volume.record.snapshots(static_cast<int>(random.draw_index(snapshot_count)));
+    if (cluster_.parameters.runs_transfers && random.draw_boolean(0.3)) {
+      const bool is_attached = snapshot.attached_hosts().empty() || random.draw_boolean(0.2);
+      return set_attached(volume, snapshot,
+                          is_attached ? random.draw_element(cluster_.hosts)->get_name()
+                                      : snapshot.attached_hosts(0),
+                          is_attached);
+    }
     if (random.draw_boolean(0.3)) return delete_snapshot(volume, snapshot);
     if (reads_.size() < kMaxReadCount) read_snapshot(volume, snapshot);
     return;
@@ -161,6 +168,17 @@ void SnapshotClient::delete_snapshot(MonitoredVolume& volume, const proto::Snaps
   call_leader(rpc::kDeleteSnapshot, request, [&volume, id = snapshot.id()](const proto::Empty&) {
     volume.snapshots.acknowledge_deletion(id);
   });
+}
+
+void SnapshotClient::set_attached(const MonitoredVolume& volume, const proto::Snapshot& snapshot,
+                                  const std::string& host, bool is_attached) {
+  proto::SnapshotRequest request;
+  request.set_name(volume.record.name());
+  request.set_snapshot(snapshot.name());
+  request.set_host(host);
+  const auto ignore_response = [](const auto& /*response*/) {};
+  is_attached ? call_leader(rpc::kAttachSnapshot, request, ignore_response)
+              : call_leader(rpc::kDetachSnapshot, request, ignore_response);
 }
 
 std::string SnapshotClient::create_clone(const MonitoredVolume& parent,

@@ -21,6 +21,9 @@ class SnapshotClient {
   // Returns the name that each snapshot of the group gets.
   std::string create_snapshots(const std::vector<MonitoredVolume*>& volumes);
   void delete_snapshot(MonitoredVolume& volume, const proto::Snapshot& snapshot);
+  // A SnapshotGuest reads the snapshot on `host` while it is attached there.
+  void set_attached(const MonitoredVolume& volume, const proto::Snapshot& snapshot,
+                    const std::string& host, bool is_attached);
   // Returns the clone's name.
   std::string create_clone(const MonitoredVolume& parent, const proto::Snapshot& snapshot);
   void flatten_volume(const MonitoredVolume& volume);
