@@ -2,18 +2,40 @@
 
 import json
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
-from tests.support.fake_openstack import import_driver
+from tests.support.fake_openstack import ProcessExecutionError, import_driver
+
+
+def make_connection_info(volume_type):
+    return {"driver_volume_type": volume_type, "data": {"name": "db"}}
 
 
 @pytest.mark.parametrize("types", [("remora", "remora"), ("remora", "rbd"), ("rbd", "remora")])
-def test_swap_is_refused_before_the_guest_writes_to_the_new_volume(types):
-    driver = import_driver("nova_driver").RemoraComputeDriver()
-    with pytest.raises(NotImplementedError, match="swapping"):
-        driver.swap_volume(None, *({"driver_volume_type": name} for name in types), None, "vdb", 0)
-    driver.swap_volume(None, *[{"driver_volume_type": "rbd"}] * 2, None, "vdb", 0)
+def test_migration_between_backends_is_refused_before_the_swap(types):
+    module = import_driver("nova_driver")
+    module.cinder.API().get.return_value = {"migration_status": "migrating"}
+    driver = module.RemoraComputeDriver()
+    with pytest.raises(NotImplementedError, match="between backends"):
+        driver.swap_volume(None, *map(make_connection_info, types), MagicMock(), "vdb", 0)
+    driver.swap_volume(None, *map(make_connection_info, ("rbd", "rbd")), MagicMock(), "vdb", 0)
+
+
+def test_swap_outlasts_an_outage_after_the_pivot():
+    module = import_driver("nova_driver")
+    module.RETRY_DELAY_S = 0
+    change_volume = module.privileged.change_domain_volume
+    change_volume.side_effect = [ProcessExecutionError, None, ProcessExecutionError]
+    delete_attachment = module.cinder.API().attachment_delete
+    delete_attachment.side_effect = [RuntimeError] * 20 + [None]
+    driver, connection_info = module.RemoraComputeDriver(), make_connection_info("remora")
+    driver.volume_driver = module.RemoraVolumeDriver(MagicMock())
+    driver.swap_volume(None, connection_info, connection_info, MagicMock(), "vdb", 0)
+    assert (change_volume.call_count, delete_attachment.call_count) == (2, 21)
+    with pytest.raises(ProcessExecutionError):  # A plain detach still reports its failure.
+        driver.volume_driver.disconnect_volume(connection_info, MagicMock())
 
 
 @pytest.mark.parametrize("evacuate", [False, True])

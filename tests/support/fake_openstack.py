@@ -33,12 +33,27 @@ class CinderBaseDriver:
         pass
 
 
+class ProcessExecutionError(Exception):
+    stderr = "the placement service is unavailable"
+
+
+class NovaBaseVolumeDriver:
+    def __init__(self, host: Any, is_block_dev: bool) -> None:
+        self.host = host
+
+
 class NovaBaseDriver:
+    volume_driver: Any = MagicMock()
+
     def get_volume_connector(self, instance: Any) -> Json:
         return {}
 
-    def swap_volume(self, *arguments: Any) -> None:
-        pass
+    def _disconnect_volume(self, context: Any, connection_info: Json, instance: Any) -> None:
+        self.volume_driver.disconnect_volume(connection_info, instance)
+
+    def swap_volume(self, context: Any, old_connection_info: Json, new_connection_info: Json,
+                    instance: Any, mountpoint: str, resize_to: int) -> None:
+        self._disconnect_volume(context, old_connection_info, instance)  # After the pivot.
 
     def rebuild(self, **options: Any) -> None:
         raise NotImplementedError
@@ -50,10 +65,11 @@ def import_driver(module_name: str) -> Any:
     packages["cinder"].exception.VolumeIsBusy = VolumeIsBusy
     packages["cinder"].coordination.COORDINATOR.get_lock = nullcontext
     packages["oslo_concurrency"].lockutils.lock = nullcontext
+    packages["oslo_concurrency"].processutils.ProcessExecutionError = ProcessExecutionError
     packages["cinder.volume"].driver.VolumeDriver = CinderBaseDriver
     packages["nova.virt.libvirt"].driver.LibvirtDriver = NovaBaseDriver
     packages["nova.virt.libvirt"].config.LibvirtConfigGuestMemoryBacking = object
-    packages["nova.virt.libvirt.volume"].volume.LibvirtBaseVolumeDriver = object
+    packages["nova.virt.libvirt.volume"].volume.LibvirtBaseVolumeDriver = NovaBaseVolumeDriver
     importlib.import_module("remora_openstack.volume_store")  # All copies share the other modules.
     with patch.dict(sys.modules, packages):
         return importlib.import_module(f"remora_openstack.{module_name}")

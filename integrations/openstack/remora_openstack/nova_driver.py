@@ -5,15 +5,17 @@ and announces a hot-plug to remora. It makes no decision about ownership.
 """
 
 import json
+import time
 import uuid
 from collections.abc import Sequence
 from pathlib import PurePath
 from typing import Any
 
 from lxml import etree
-from nova import exception
+from nova import exception, objects
 from nova.conf import CONF
 from nova.privsep import remora as privileged
+from nova.virt import block_device
 from nova.virt.libvirt import config, driver, migration
 from nova.virt.libvirt.volume import volume
 from nova.volume import cinder
@@ -25,6 +27,8 @@ from remora_openstack.cli import Json
 
 LOG = log.getLogger(__name__)
 LINK_DIRECTORY = PurePath("/run/remora-libvirt")
+SWAPPED_KEY = "remora_is_swapped"  # In the connection information of a swap's old volume.
+RETRY_DELAY_S = 5
 
 CONF.register_opts([
     cfg.StrOpt("host", help="The remora host of this machine. Default: Nova's host."),
@@ -101,6 +105,16 @@ def delete_other_attachments(context: Any, instance: Any, mapping: Any) -> None:
             cinder.API().attachment_delete(context, attachment.id)
 
 
+def delete_attachment_with_retries(context: Any, attachment_id: str) -> None:
+    while True:
+        try:
+            cinder.API().attachment_delete(context, attachment_id)
+            return
+        except Exception as error:
+            LOG.warning("Repeating the deletion of attachment %s: %s", attachment_id, error)
+        time.sleep(RETRY_DELAY_S)
+
+
 class RemoraVolumeDriver(volume.LibvirtBaseVolumeDriver):
     def __init__(self, host: Any) -> None:
         super().__init__(host, is_block_dev=False)
@@ -125,8 +139,13 @@ class RemoraVolumeDriver(volume.LibvirtBaseVolumeDriver):
             self._change_volume(True, connection_info, instance)
 
     def disconnect_volume(self, connection_info: Json, instance: Any, force: bool = False) -> None:
-        if find_running_guest(self.host, instance):
-            self._change_volume(False, connection_info, instance)
+        try:
+            if find_running_guest(self.host, instance):
+                self._change_volume(False, connection_info, instance)
+        except processutils.ProcessExecutionError as error:
+            if SWAPPED_KEY not in connection_info:
+                raise
+            LOG.warning("Failed to release the old volume of a swap: %s", error.stderr)
 
     def _change_volume(self, is_added: bool, connection_info: Json, instance: Any) -> None:
         privileged.change_domain_volume(is_added, instance.name, connection_info["data"]["name"],
@@ -176,15 +195,24 @@ class RemoraComputeDriver(driver.LibvirtDriver):
         raise NotImplementedError  # Nova then runs its own rebuild.
 
     def swap_volume(self, context: Any, old_connection_info: Json, new_connection_info: Json,
-                    *arguments: Any, **options: Any) -> None:
-        """After the guest has switched disks, Nova and Cinder take any error for a failed swap.
-        They then return to the old volume, which lacks the guest's latest writes."""
-        if "remora" in (old_connection_info["driver_volume_type"],
-                        new_connection_info["driver_volume_type"]):
-            raise NotImplementedError("remora does not support swapping an attached volume, or "
-                                      "migrating it between backends")
-        super().swap_volume(context, old_connection_info, new_connection_info, *arguments,
+                    instance: Any, *arguments: Any, **options: Any) -> None:
+        """After the guest has switched disks, Nova takes any error for a failed swap, and returns
+        to the old volume, which lacks the latest writes. In a migration, Cinder then also deletes
+        the new volume."""
+        types = [info["driver_volume_type"] for info in (old_connection_info, new_connection_info)]
+        volume_id = block_device.get_volume_id(old_connection_info)
+        if ("remora" in types
+                and cinder.API().get(context, volume_id).get("migration_status") == "migrating"):
+            raise NotImplementedError("remora does not support migration between backends")
+        attachment_id = objects.BlockDeviceMapping.get_by_volume_and_instance(
+            context, volume_id, instance.uuid).attachment_id if types[0] == "remora" else None
+        swapped_info = {**old_connection_info, SWAPPED_KEY: True}
+        super().swap_volume(context, swapped_info, new_connection_info, instance, *arguments,
                             **options)
+        if attachment_id:
+            # Nova's own deletion has few retries, and ignores an attachment that is gone.
+            delete_attachment_with_retries(context, attachment_id)
+            self._disconnect_volume(context, swapped_info, instance)  # The first may have failed.
 
     def extend_volume(self, context: Any, connection_info: Json, instance: Any,
                       requested_size: int) -> None:
