@@ -109,8 +109,7 @@ BlockSet ChunkMerger::get_unwritten_blocks() const {
 
 absl::Status ChunkMerger::write_blocks(RangeWriter write_range) const {
   const uint64_t chunk_offset_bytes = first_block_.value() * kBlockBytes;
-  const auto data =
-      std::string_view(data_).substr(0, survey_.record.size_bytes() - chunk_offset_bytes);
+  const auto data = std::string_view(data_).substr(0, survey_.size_bytes - chunk_offset_bytes);
   for (size_t begin = 0; begin * kBlockBytes < data.size();) {
     size_t end = begin;
     while (end < blocks_.size() && blocks_[end].has_data) ++end;

@@ -159,6 +159,45 @@ TEST_F(SalvageTest, MergesAnOutdatedCopyWithASpareAndItsTail) {
   EXPECT_TRUE(survey.outdated_chunks.empty());
 }
 
+TEST_F(SalvageTest, NeedsTheAncestorsUnlessTheSurvivorsHaveTheFlatten) {
+  record.mutable_lineage()->add_ancestors()->set_name("image@v1");
+  record.mutable_lineage()->set_flattened_sequence(2);
+  add_replica("a").commit_writes({{1, 0, 'a'}});
+  EXPECT_EQ(survey_members(*this, record)->ancestors.size(), 1);
+  replicas.at("a").commit_writes({{2, 1, 'b'}});
+  EXPECT_EQ(survey_members(*this, record)->ancestors.size(), 0);
+}
+
+TEST_F(SalvageTest, LostWritesNeedTheAncestorsAlthoughALaterEpochHasFlattenedTheClone) {
+  proto::VolumeSources sources;
+  *sources.mutable_record() = record;
+  proto::Lineage& lineage = *sources.mutable_record()->mutable_lineage();
+  lineage.add_ancestors()->set_name("image@v1");
+  lineage.set_flattened_sequence(2);
+  proto::RetainedReplica& retained = *sources.add_retained_replicas();
+  retained.mutable_member()->set_host("a");
+  retained.set_truncated_epoch(1);
+  add_replica("a").commit_writes({{1, 0, 'a'}, {2, 1, 'b'}});
+  EXPECT_EQ(survey_lost_writes(*this, sources)->ancestors.size(), 1);
+}
+
+TEST_F(SalvageTest, SnapshotIgnoresLaterTailsAndTheChunksThatAResizeHasAdded) {
+  proto::VolumeSources sources;
+  *sources.mutable_record() = record;
+  proto::Snapshot& snapshot = *sources.mutable_record()->add_snapshots();
+  snapshot.set_name("s");
+  snapshot.set_sequence(1);
+  snapshot.set_size_bytes(kChunkBytes);
+  FakeReplica& replica = add_replica("a");
+  replica.commit_writes({{1, 0, 'a'}, {2, kBlocksPerChunk, 'b'}});
+  replica.tail = {{3, 1, 'c'}};
+  replica.commits_before_tail_read = true;
+  survey = survey_snapshot(*this, sources, "s").value();
+  EXPECT_EQ(survey.size_bytes, kChunkBytes);
+  EXPECT_EQ(replica.tail.size(), 1);
+  EXPECT_EQ(check_survey_is_current(*this, survey), absl::OkStatus());
+}
+
 TEST_F(SalvageTest, SurveysAgainIfAReportedTailIsCommitted) {
   FakeReplica& replica = add_replica("a");
   replica.tail = {{1, 0, 'a'}, {2, 1, 'b'}};

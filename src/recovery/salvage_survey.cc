@@ -82,7 +82,7 @@ Sequence find_last_sequence(const SalvageSurvey& survey) {
 Sequence find_epoch_end(const SalvageSurvey& survey, Epoch epoch) {
   if (epoch >= Epoch(survey.record.opened_epoch())) return survey.end;
   const auto end = std::ranges::find(survey.record.ends(), epoch.value(), &proto::EpochEnd::epoch);
-  return Sequence(end == survey.record.ends().end() ? 0 : end->sequence());
+  return std::min(survey.end, Sequence(end == survey.record.ends().end() ? 0 : end->sequence()));
 }
 
 absl::Status fetch_tail_record(ReplicaReader& reader, const Survivor& survivor, Epoch epoch,
@@ -124,7 +124,7 @@ absl::Status fetch_tails(ReplicaReader& reader, const Survivor& survivor, Salvag
 
 ChunkSet find_outdated_chunks(const SalvageSurvey& survey) {
   ChunkSet chunks;
-  const ChunkIndex end_chunk(get_chunk_count(survey.record.size_bytes()));
+  const ChunkIndex end_chunk(get_chunk_count(survey.size_bytes));
   for (ChunkIndex chunk; chunk < end_chunk;) {
     Coverage::Run united{end_chunk, survey.tail_sequences};
     for (const Survivor& survivor : survey.survivors) {
@@ -139,8 +139,10 @@ ChunkSet find_outdated_chunks(const SalvageSurvey& survey) {
   return chunks;
 }
 
-absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::VolumeRecord record) {
+absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::VolumeRecord record,
+                                             Sequence max_end) {
   SalvageSurvey survey{.record = std::move(record)};
+  survey.size_bytes = survey.record.size_bytes();
   std::string causes;
   for (const proto::Member& member : survey.record.members()) {
     absl::StatusOr<Survivor> survivor = inspect_member(reader, survey.record, member);
@@ -156,7 +158,8 @@ absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::Volum
     return absl::FailedPreconditionError(
         fmt::format("no member of volume '{}' can be read:{}", survey.record.name(), causes));
   }
-  survey.end = find_last_sequence(survey);
+  survey.end = std::min(find_last_sequence(survey), max_end);
+  survey.ancestors = metadata::get_ancestors(survey.record, survey.end.value());
   survey.may_lack_later_writes = may_lack_later_writes(survey);
   for (const Survivor& survivor : survey.survivors) {
     REMORA_RETURN_IF_ERROR(fetch_tails(reader, survivor, survey));
@@ -168,16 +171,18 @@ absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::Volum
 }  // namespace
 
 // An owner that can no longer write still sends its commit point, which ends a reported tail.
-absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record) {
+absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record,
+                                             Sequence max_end) {
   for (int attempt = 0; attempt < record.members_size(); ++attempt) {
-    auto survey = attempt_survey(reader, record);
+    auto survey = attempt_survey(reader, record, max_end);
     if (!absl::IsOutOfRange(survey.status())) return survey;
   }
-  return attempt_survey(reader, std::move(record));
+  return attempt_survey(reader, std::move(record), max_end);
 }
 
 absl::StatusOr<SalvageSurvey> survey_sources(ReplicaReader& reader,
-                                             const proto::VolumeSources& sources) {
+                                             const proto::VolumeSources& sources,
+                                             Sequence max_end) {
   proto::VolumeRecord record = sources.record();
   for (const proto::RetainedReplica& replica : sources.retained_replicas()) {
     const ReplicaId id(replica.member().replica_id());
@@ -186,7 +191,7 @@ absl::StatusOr<SalvageSurvey> survey_sources(ReplicaReader& reader,
     if (replica.truncated_epoch() != 0 && is_listed) remove_member(record, id);
     if (replica.truncated_epoch() == 0 && !is_listed) *record.add_members() = replica.member();
   }
-  return survey_members(reader, std::move(record));
+  return survey_members(reader, std::move(record), max_end);
 }
 
 absl::StatusOr<SalvageSurvey> survey_lost_writes(ReplicaReader& reader,
@@ -207,6 +212,8 @@ absl::StatusOr<SalvageSurvey> survey_lost_writes(ReplicaReader& reader,
   }
   REMORA_ASSIGN_OR_RETURN(SalvageSurvey survey, survey_members(reader, std::move(record)));
   survey.may_lack_later_writes = true;
+  // A later epoch may have flattened the clone, with sequences that are other writes here.
+  survey.ancestors = sources.record().lineage().ancestors();
   return survey;
 }
 
@@ -230,16 +237,20 @@ ReplicaReader::Result<proto::FillResponse> read_surveyed_slice(ReplicaReader& re
   return reply;
 }
 
-absl::Status restrict_to_snapshot(ReplicaReader& reader, const proto::Snapshot& snapshot,
-                                  SalvageSurvey& survey) {
+absl::StatusOr<SalvageSurvey> survey_snapshot(ReplicaReader& reader,
+                                              const proto::VolumeSources& sources,
+                                              const std::string& snapshot_name) {
+  REMORA_ASSIGN_OR_RETURN(const auto layers,
+                          metadata::list_layers(sources.record(), snapshot_name));
+  const proto::Ancestor& snapshot = layers[0];
+  REMORA_ASSIGN_OR_RETURN(SalvageSurvey survey,
+                          survey_sources(reader, sources, Sequence(snapshot.sequence())));
   survey.is_snapshot = true;
   survey.end = Sequence(snapshot.sequence());
+  survey.size_bytes = snapshot.size_bytes();
+  survey.ancestors.Assign(layers.begin() + 1, layers.end());
   survey.may_lack_later_writes = false;
-  survey.record.set_size_bytes(snapshot.size_bytes());
   survey.record.set_is_importing(false);
-  survey.tail_sequences.intersect({Sequence(1), survey.end + 1});
-  std::erase_if(survey.tail_records,
-                [&](const auto& record) { return record.header.sequence > survey.end; });
   survey.outdated_chunks = find_outdated_chunks(survey);
   // A survivor reports only the chunks with current data.
   survey.data_chunks = {};
@@ -270,7 +281,7 @@ absl::Status restrict_to_snapshot(ReplicaReader& reader, const proto::Snapshot& 
       request.set_first_block(next_block);
     }
   }
-  return absl::OkStatus();
+  return survey;
 }
 
 absl::Status check_survey_is_current(ReplicaReader& reader, const SalvageSurvey& survey) {

@@ -5,8 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "metadata/clones.h"
 #include "proto/backup.pb.h"
 #include "proto/peer.pb.h"
+#include "replication/protocol/wire.h"
 #include "replication/record/replica_report.h"
 
 namespace remora::recovery {
@@ -50,6 +52,8 @@ struct SalvageSurvey {
   };
 
   proto::VolumeRecord record;
+  uint64_t size_bytes = 0;        // A snapshot may be smaller than `record`.
+  metadata::Ancestors ancestors;  // They supply the blocks that were not written up to `end`.
   std::vector<Survivor> survivors;
   std::vector<MissingMember> missing_members;
   Sequence end;                          // Of the stream, as far as the survivors know it.
@@ -61,18 +65,21 @@ struct SalvageSurvey {
   bool is_snapshot = false;  // It describes the snapshot whose sequence is `end`.
 };
 
-// Fails with kFailedPrecondition if no member answers.
-absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record);
+// Fails with kFailedPrecondition if no member answers. Ignores the sequences above `max_end`.
+absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record,
+                                             Sequence max_end = kMaxSequence);
 // Also reads the removed members that their hosts retain.
 absl::StatusOr<SalvageSurvey> survey_sources(ReplicaReader& reader,
-                                             const proto::VolumeSources& sources);
+                                             const proto::VolumeSources& sources,
+                                             Sequence max_end = kMaxSequence);
 // Reads only the replicas of the last epoch that a takeover has truncated.
 absl::StatusOr<SalvageSurvey> survey_lost_writes(ReplicaReader& reader,
                                                  const proto::VolumeSources& sources);
 
-// Makes `survey` describe `snapshot` instead of the volume. Has the survivors read its blocks.
-absl::Status restrict_to_snapshot(ReplicaReader& reader, const proto::Snapshot& snapshot,
-                                  SalvageSurvey& survey);
+// Describes a snapshot instead of the volume. Has the survivors read its blocks.
+absl::StatusOr<SalvageSurvey> survey_snapshot(ReplicaReader& reader,
+                                              const proto::VolumeSources& sources,
+                                              const std::string& snapshot_name);
 
 // Reads a non-empty slice of the volume or the snapshot that `survey` describes.
 ReplicaReader::Result<proto::FillResponse> read_surveyed_slice(ReplicaReader& reader,

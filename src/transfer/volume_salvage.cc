@@ -4,7 +4,6 @@
 
 #include "client/cluster_access.h"
 #include "client/nbd_writer.h"
-#include "metadata/snapshots.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
 #include "os/progress_bar.h"
@@ -67,12 +66,9 @@ class HostReplicaReader final : public recovery::ReplicaReader {
 
 class Salvage {
  public:
-  Salvage(ClusterAccess& access, recovery::ReplicaReader& reader,
-          const recovery::SalvageSurvey& survey)
-      : reader_(reader), survey_(survey), merger_(reader, survey) {
-    const metadata::Ancestors& ancestors = metadata::get_ancestors(
-        survey.record, survey.is_snapshot ? survey.end.value() : UINT64_MAX);
-    if (!ancestors.empty()) parent_.emplace(access, ancestors);
+  Salvage(ClusterAccess& access, recovery::ReplicaReader& reader, recovery::SalvageSurvey survey)
+      : reader_(reader), survey_(std::move(survey)), merger_(reader, survey_) {
+    if (!survey_.ancestors.empty()) parent_.emplace(access, survey_.ancestors);
   }
 
   absl::Status copy_chunks(ChunkMerger::RangeWriter write_range) {
@@ -82,14 +78,13 @@ class Salvage {
       return write_range(offset_bytes, data);
     };
     ChunkBitmap chunks = survey_.data_chunks;
-    if (parent_) REMORA_RETURN_IF_ERROR(parent_->add_data_chunks(chunks));
+    if (parent_) REMORA_RETURN_IF_ERROR(add_inherited_chunks(chunks));
     const auto chunk_count = static_cast<double>(chunks.get_count());
     double copied_count = 0;
     const auto write_inherited_blocks = [&](BlockIndex block, Bytes data) {
       const uint64_t offset_bytes = block.value() * kBlockBytes;
       const std::string_view text(reinterpret_cast<const char*>(data.data()), data.size());
-      return write_and_count(offset_bytes,
-                             text.substr(0, survey_.record.size_bytes() - offset_bytes));
+      return write_and_count(offset_bytes, text.substr(0, survey_.size_bytes - offset_bytes));
     };
     for (auto chunk = chunks.find_first(); chunk; chunk = chunks.find_first(*chunk + 1)) {
       REMORA_RETURN_IF_ERROR(merger_.copy_chunk(*chunk, write_and_count));
@@ -110,7 +105,7 @@ class Salvage {
       return writer->wait_for_writes();
     };
     return import_content(client, {.name = arguments.target_name, .host = arguments.host},
-                          survey_.record.size_bytes(), write_volume);
+                          survey_.size_bytes, write_volume);
   }
 
   absl::Status copy_to_file(const std::string& path) {
@@ -118,7 +113,7 @@ class Salvage {
     if (exists(std::filesystem::symlink_status(path)))
       return absl::AlreadyExistsError(path + " exists");
     REMORA_ASSIGN_OR_RETURN(const auto output, PartialFile::create(path, /*may_overwrite=*/false));
-    REMORA_RETURN_IF_ERROR(output->set_size(survey_.record.size_bytes()));
+    REMORA_RETURN_IF_ERROR(output->set_size(survey_.size_bytes));
     REMORA_RETURN_IF_ERROR(copy_chunks([&](uint64_t offset_bytes, std::string_view data) {
       return output->write_at(offset_bytes, view_text(data));
     }));
@@ -130,8 +125,18 @@ class Salvage {
   }
 
  private:
+  // An ancestor may be deleted after a flatten that the survivors have missed.
+  absl::Status add_inherited_chunks(ChunkBitmap& chunks) {
+    absl::Status status = parent_->add_data_chunks(chunks);
+    if (!absl::IsNotFound(status)) return status;
+    parent_.reset();
+    survey_.outdated_chunks.add(ChunkIndex(),
+                                ChunkIndex(get_chunk_count(survey_.ancestors[0].size_bytes())));
+    return absl::OkStatus();
+  }
+
   recovery::ReplicaReader& reader_;
-  const recovery::SalvageSurvey& survey_;
+  recovery::SalvageSurvey survey_;
   ChunkMerger merger_;
   std::optional<backup::SnapshotImage> parent_;
   uint64_t salvaged_bytes_ = 0;
@@ -150,6 +155,14 @@ absl::StatusOr<proto::VolumeSources> find_sources(PlacementClient& client,
   return client.call_idempotent(rpc::kFindSalvageSources, request);
 }
 
+absl::StatusOr<recovery::SalvageSurvey> run_survey(recovery::ReplicaReader& reader,
+                                                   const proto::VolumeSources& sources,
+                                                   const SalvageArguments& arguments) {
+  if (arguments.reads_lost_writes) return survey_lost_writes(reader, sources);
+  if (arguments.snapshot_name.empty()) return survey_sources(reader, sources);
+  return survey_snapshot(reader, sources, arguments.snapshot_name);
+}
+
 }  // namespace
 
 absl::StatusOr<SalvageResult> run_salvage(PlacementClient& client,
@@ -158,14 +171,7 @@ absl::StatusOr<SalvageResult> run_salvage(PlacementClient& client,
 
   REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
   HostReplicaReader reader(access->get_loop(), access->get_network(), sources);
-  REMORA_ASSIGN_OR_RETURN(auto survey, arguments.reads_lost_writes
-                                           ? survey_lost_writes(reader, sources)
-                                           : survey_sources(reader, sources));
-  if (!arguments.snapshot_name.empty()) {
-    REMORA_ASSIGN_OR_RETURN(const auto snapshot, metadata::get_usable_snapshot(
-                                                     sources.record(), arguments.snapshot_name));
-    REMORA_RETURN_IF_ERROR(restrict_to_snapshot(reader, snapshot, survey));
-  }
+  REMORA_ASSIGN_OR_RETURN(const auto survey, run_survey(reader, sources, arguments));
 
   Salvage salvage(*access, reader, survey);
   if (arguments.is_dry_run) {

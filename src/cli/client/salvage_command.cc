@@ -34,7 +34,7 @@ void describe_ranges(const recovery::SalvageSurvey& survey, const char* key, con
   uint64_t total_bytes = 0;
   for (const auto& [begin, end] : blocks.intervals()) {
     const uint64_t offset_bytes = begin.value() * kBlockBytes;
-    const uint64_t end_bytes = std::min(end.value() * kBlockBytes, survey.record.size_bytes());
+    const uint64_t end_bytes = std::min(end.value() * kBlockBytes, survey.size_bytes);
     total_bytes += end_bytes - offset_bytes;
     ranges.push_back({{"offset_bytes", offset_bytes}, {"length_bytes", end_bytes - offset_bytes}});
     if (ranges.size() > kMaxPrintedRangeCount) continue;
@@ -54,7 +54,7 @@ Output describe_result(const SalvageArguments& arguments, const SalvageResult& r
   Output output{
       {{"name", arguments.name},
        {"is_dry_run", arguments.is_dry_run},
-       {"size_bytes", survey.record.size_bytes()},
+       {"size_bytes", survey.size_bytes},
        {"salvaged_bytes", result.salvaged_bytes},
        {"end_sequence", survey.end.value()},
        {"may_lack_later_writes", survey.may_lack_later_writes}},
