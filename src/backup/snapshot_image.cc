@@ -62,7 +62,8 @@ SnapshotImage::SnapshotImage(SnapshotAccess& access, const metadata::Ancestors& 
 
 std::unique_ptr<SnapshotReader> SnapshotImage::open_layer(const proto::Ancestor& layer) {
   const auto load_record = [this, layer](ResultCallback<proto::VolumeRecord> done) {
-    const auto sources = access_.find_sources(layer.name().substr(0, layer.name().find('@')));
+    const auto sources = access_.find_sources(layer.name().substr(0, layer.name().find('@')),
+                                              VolumeId(layer.volume_id()));
     if (!sources.ok()) return done(sources.status());
     for (const proto::HostRecord& host : sources->hosts()) addresses_[host.name()] = host.address();
     done(sources->record());

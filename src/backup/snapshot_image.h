@@ -20,7 +20,9 @@ class SnapshotAccess {
   // Runs the loop until stop_loop(). An error cancels the read.
   virtual absl::Status run_loop() = 0;
   virtual void stop_loop() = 0;
-  virtual absl::StatusOr<proto::VolumeSources> find_sources(const std::string& volume_name) = 0;
+  // See proto::VolumeSourcesRequest.
+  virtual absl::StatusOr<proto::VolumeSources> find_sources(const std::string& volume_name,
+                                                            VolumeId volume_id) = 0;
 };
 
 // The content of a snapshot, read from the members of its volume and of its ancestors. Blocks.

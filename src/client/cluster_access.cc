@@ -18,9 +18,11 @@ absl::Status ClusterAccess::run_loop() {
   return is_interrupted() ? absl::CancelledError("interrupted") : absl::OkStatus();
 }
 
-absl::StatusOr<proto::VolumeSources> ClusterAccess::find_sources(const std::string& volume_name) {
+absl::StatusOr<proto::VolumeSources> ClusterAccess::find_sources(const std::string& volume_name,
+                                                                 VolumeId volume_id) {
   proto::VolumeSourcesRequest request;
   request.set_name(volume_name);
+  request.set_volume_id(volume_id.value());
   request.set_is_repeated(!requested_names_.insert(volume_name).second);
   return client_.call_idempotent(rpc::kFindVolumeSources, request);
 }

@@ -15,7 +15,8 @@ class ClusterAccess final : public backup::SnapshotAccess {
   Network& get_network() override { return *network_; }
   absl::Status run_loop() override;
   void stop_loop() override { reactor_->stop(); }
-  absl::StatusOr<proto::VolumeSources> find_sources(const std::string& volume_name) override;
+  absl::StatusOr<proto::VolumeSources> find_sources(const std::string& volume_name,
+                                                    VolumeId volume_id) override;
 
  private:
   explicit ClusterAccess(PlacementClient& client) : client_(client) {}

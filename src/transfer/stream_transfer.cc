@@ -136,7 +136,7 @@ absl::Status send_stream(PlacementClient& client, const proto::SnapshotName& sna
                          const std::string& base_name, backup::StreamWriter& stream) {
   const std::string& name = snapshot.name();
   REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
-  REMORA_ASSIGN_OR_RETURN(const auto sources, access->find_sources(snapshot.volume()));
+  REMORA_ASSIGN_OR_RETURN(const auto sources, access->find_sources(snapshot.volume(), VolumeId()));
   REMORA_ASSIGN_OR_RETURN(auto plan, backup::plan_send(sources.record(), name, base_name));
   REMORA_ASSIGN_OR_RETURN(auto layers, metadata::list_layers(sources.record(), name));
   // Both snapshots inherit the same blocks.

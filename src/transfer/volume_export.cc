@@ -106,7 +106,7 @@ absl::Status add_base(const std::string& path, std::vector<VolumeExport>& export
 
 absl::Status open_snapshot(ClusterAccess& access, VolumeExport& entry) {
   if (entry.snapshot_name.empty() && entry.volume.parent().empty()) return absl::OkStatus();
-  REMORA_ASSIGN_OR_RETURN(const auto sources, access.find_sources(entry.volume.name()));
+  REMORA_ASSIGN_OR_RETURN(const auto sources, access.find_sources(entry.volume.name(), VolumeId()));
   metadata::Ancestors layers = metadata::get_ancestors(sources.record());
   if (!entry.snapshot_name.empty()) {
     REMORA_ASSIGN_OR_RETURN(layers, metadata::list_layers(sources.record(), entry.snapshot_name));

@@ -356,7 +356,8 @@ void VolumeCommands::find_volume_sources(const proto::VolumeSourcesRequest& requ
     const absl::Status status = metadata::check_record_is_proven(sources.record());
     status.ok() ? done(sources) : done(status);
   };
-  placement::find_volume_sources(context_, request.name(),
+  const VersionedVolume* volume = context_.catalog.find_volume(VolumeId(request.volume_id()));
+  placement::find_volume_sources(context_, volume ? volume->record.name() : request.name(),
                                  on_success(std::move(done), reply_if_proven));
 }
 
