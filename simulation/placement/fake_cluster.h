@@ -90,10 +90,11 @@ class FakeCluster {
 
   template <class Request, class Response>
   absl::StatusOr<Response> call(const rpc::Method<Request, Response>& method,
-                                const Request& request,
-                                const std::string& instance = "placement0") {
-    rpc::Channel channel(client.process, "placement",
-                         [&] { return client.network.connect(instance + ":1", "placement"); });
+                                const Request& request, const std::string& instance = "placement0",
+                                Daemon* caller = nullptr) {
+    if (caller == nullptr) caller = &client;
+    rpc::Channel channel(caller->process, "placement",
+                         [&] { return caller->network.connect(instance + ":1", "placement"); });
     std::optional<absl::StatusOr<Response>> result;
     channel.call(method, request, 50s, [&](auto response) { result = std::move(response); });
     return scheduler.run_until([&] { return result.has_value(); }) ? *result

@@ -182,8 +182,8 @@ class PlacementService::Instance {
         if (is_query(method) && generation != store_.get_generation()) {
           result = make_reloading_error();
         }
-        if constexpr (std::is_same_v<Response, proto::VolumeStatus>) {
-          if (result.ok()) placement::redact_volume(caller, *result);
+        if constexpr (requires { placement::redact_reply(caller, *result); }) {
+          if (result.ok()) placement::redact_reply(caller, *result);
         }
         if (!result.ok())
           result = leader_->get_context().tokens.annotate_failure(command_id, result.status());

@@ -21,6 +21,13 @@ bool is_same_vm(const proto::VirtualMachine& given, const proto::VirtualMachine&
   return !given.uuid().empty() && given.uuid() == recorded.uuid();
 }
 
+bool may_read_vm_uuid(const PeerIdentity& caller, const std::string& owner) {
+  const std::string host = get_hypervisor_host(caller.name);
+  // The placement service calls on behalf of HTTP clients, which are not authenticated.
+  return (caller.role == PeerRole::kAdministrator && caller.name != metadata::kPlacementName) ||
+         (caller.role == PeerRole::kHypervisor && (host.empty() || host == owner));
+}
+
 }  // namespace
 
 HypervisorPolicy::HypervisorPolicy(std::string certificate_name, const HostTable& hosts)
@@ -164,13 +171,17 @@ void authorize_return_to_source(Context context, const HypervisorPolicy& policy,
       });
 }
 
-void redact_volume(const PeerIdentity& caller, proto::VolumeStatus& volume) {
-  const std::string host = get_hypervisor_host(caller.name);
-  // The placement service calls on behalf of HTTP clients, which are not authenticated.
-  const bool may_use_volume =
-      (caller.role == PeerRole::kAdministrator && caller.name != metadata::kPlacementName) ||
-      (caller.role == PeerRole::kHypervisor && (host.empty() || host == volume.owner()));
-  if (volume.has_vm() && !may_use_volume) volume.mutable_vm()->clear_uuid();
+void redact_reply(const PeerIdentity& caller, proto::VolumeStatus& volume) {
+  if (volume.has_vm() && !may_read_vm_uuid(caller, volume.owner()))
+    volume.mutable_vm()->clear_uuid();
+}
+
+void redact_reply(const PeerIdentity& caller, proto::MaintenancePlan& plan) {
+  // A later batch moves a guest from a host that does not own it yet.
+  if (may_read_vm_uuid(caller, /*owner=*/"")) return;
+  for (proto::MaintenancePlan::Batch& batch : *plan.mutable_batches()) {
+    for (proto::MaintenancePlan::Move& move : *batch.mutable_moves()) move.clear_vm_uuid();
+  }
 }
 
 }  // namespace remora::placement

@@ -11,6 +11,7 @@
 #include "placement/control/context.h"
 #include "placement/state/continuation.h"
 #include "proto/admin.pb.h"
+#include "proto/maintenance.pb.h"
 #include "proto/volumes.pb.h"
 
 namespace remora::placement {
@@ -129,7 +130,8 @@ CommandLimits make_command_limits(Context context, const PeerIdentity& caller, u
           }};
 }
 
-// Removes the VM's UUID, unless `caller` may use the volume without it.
-void redact_volume(const PeerIdentity& caller, proto::VolumeStatus& volume);
+// Each removes a VM's UUID, unless `caller` may use its volume without it.
+void redact_reply(const PeerIdentity& caller, proto::VolumeStatus& volume);
+void redact_reply(const PeerIdentity& caller, proto::MaintenancePlan& plan);
 
 }  // namespace remora::placement
