@@ -99,7 +99,7 @@ void WaitResolver::resolve_wait(const proto::VolumeRecord& record, bool may_remo
     ++cluster_.environment.counters["host: replaced to end a wait"];
     return host.replace_host();
   }
-  if (!may_remove_host || !lacks_witnesses(record) || cluster_.hosts.size() == kCopyCount) return;
+  if (!may_remove_host || !lacks_witnesses(record)) return;
   const auto is_lost_witness = [&](const proto::Member& member) {
     return is_possible_witness(record, member) && is_store_lost(member);
   };

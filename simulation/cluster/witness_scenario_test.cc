@@ -127,6 +127,15 @@ TEST_P(WitnessScenarioTest, FencedOwnerOfThreeMembersServesNothingAfterTwoStores
   expect_no_service(*owner);
 }
 
+TEST_P(WitnessScenarioTest, FencedOwnerOnThreeHostsServesNothingAfterTwoStoresAreReplaced) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  ASSERT_NO_FATAL_FAILURE(restart_owner());
+  ASSERT_TRUE(roll_back_forced_attach({first_peer, second_peer}));
+  for (Host* host : {first_peer, second_peer}) restart_from_snapshot(*host, {});
+  get_fabric().heal_partitions();
+  expect_no_service(*owner);
+}
+
 // Neither the removed witness nor the lost host stores the removal.
 TEST_P(WitnessScenarioTest, HostLostAtTheRemovalOfAFourthWitnessIsReplaced) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
