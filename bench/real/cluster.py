@@ -79,14 +79,15 @@ class RigCluster:
                 update_configuration(host, {"io_thread_count": len(reserved_cores) or None})
             if reserved_cores and self.has_reserved_cores:
                 update_configuration(host, {"reserved_cores": format_cores(reserved_cores)})
-        run_command(make_pinned_command(layout.shared,
-                                        self._make_restart_command("etcd placement")))
+        self._restart_service("etcd")
         self.restart_hosts()
 
     def run_cli(self, arguments: str, *suffix: object) -> Any:
         return run_remora(self.cli_path, arguments, *suffix, "--cluster", CLUSTER_DIRECTORY)
 
     def restart_hosts(self) -> None:
+        """Stops the placement service meanwhile, which would replace a spare that starts late."""
+        self.run_cli("dev kill placement")
         commands = [make_host_command(host, self.layout.shared + reserved_cores,
                                       self._make_restart_command(host))
                     for host, reserved_cores in zip(HOSTS, self.layout.reserved)]
@@ -94,6 +95,7 @@ class RigCluster:
             list(executor.map(run_command, commands))
         wait_until(lambda: all(get_metrics(host)["store_capacity_bytes"] for host in HOSTS),
                    description="every store to open", timeout_s=DATA_TIMEOUT_S)
+        self._restart_service("placement")
 
     def wait_for_copies(self, name: str) -> None:
         wait_until(lambda: is_fully_replicated(self.run_cli(f"volume show {name}")),
@@ -110,6 +112,9 @@ class RigCluster:
         for host, reserved_cores in zip(HOSTS, self.layout.reserved):
             if named_cores := {f"io{index}": core for index, core in enumerate(reserved_cores)}:
                 ThreadPinner(pids[host], named_cores, self.layout.shared).start_pinning()
+
+    def _restart_service(self, name: str) -> None:
+        run_command(make_pinned_command(self.layout.shared, self._make_restart_command(name)))
 
     def _make_restart_command(self, names: str) -> list[str]:
         return make_command(
