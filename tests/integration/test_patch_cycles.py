@@ -197,9 +197,10 @@ def test_vm_that_starts_after_the_plan_is_migrated(cluster, options):
     wait_until(lambda: cluster.get_host("host1")["attached_volumes"] == expected_volumes)
 
 
+@pytest.mark.cluster(nodes=6)
 def test_resumption_starts_with_the_host_that_has_a_grant(cluster):
     """A volume that is created after the plan makes the batch's hosts block each other."""
-    cluster.run("host drain host2")
+    cluster.run("host drain host2")  # The other five take all members, so host2 gets no spare.
     cluster.run("volume create db --size 4MiB --host host1")
     cluster.run("host undrain host2")
     with pytest.raises(CommandError, match="has 2 hosts left"):
@@ -207,7 +208,8 @@ def test_resumption_starts_with_the_host_that_has_a_grant(cluster):
                   f"until grep -q host2 {cluster.directory}/hook-calls; do sleep 0.1; done; false")
     cluster.run("host maintenance host1 --end")
     cluster.run("host maintenance host2 --end")
-    cluster.run("host drain host0 --wait")
+    for host in ("host0", "host5"):
+        cluster.run(f"host drain {host} --wait")
     cluster.run("volume create shared --size 4MiB --host host1")
     state_path = cluster.directory / "patch-state.json"
     state = state_path.read_text()
