@@ -12,10 +12,8 @@ class ResumedGuestTest : public IdleClusterFixture {
   // Leaves the guest running on `owner`, and its migration to `destination` prepared.
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
-    destination = list_hosts(proto::ROLE_UNSPECIFIED).at(0);
     send_event(*owner, kStarted);
-    ASSERT_TRUE(run_command(Command::kPrepareMigration, *destination));
-    volume->ownership.allow_writes(destination->get_guests().begin()->first);
+    prepare_migration_to(*list_hosts(proto::ROLE_UNSPECIFIED).at(0));
   }
 
   void send_event(const Host& host, GuestEvent event) {
@@ -38,6 +36,11 @@ class ResumedGuestTest : public IdleClusterFixture {
     send_event(*destination, kDisconnected);
     allow_return();
   }
+  void prepare_migration_to(Host& host) {
+    destination = &host;
+    ASSERT_TRUE(run_command(Command::kPrepareMigration, host));
+    volume->ownership.allow_writes(host.get_guests().begin()->first);
+  }
   void set_source_reachable(bool is_reachable) {
     is_reachable ? get_fabric().reconnect_process(owner->get_name())
                  : get_fabric().isolate_process(owner->get_name());
@@ -48,7 +51,9 @@ class ResumedGuestTest : public IdleClusterFixture {
   void write_on_destination_during_abort() {
     send_event(*owner, kPaused);
     owner->get_key_values().set_reachable(false);
-    ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+    send_event(*destination, kStarted);
+    ASSERT_TRUE(wait_for_owner(*destination));
+    send_event(*destination, kDisconnected);
     allow_return();
     send_event(*owner, kResumed);
     owner->get_key_values().set_reachable(true);
@@ -121,6 +126,59 @@ TEST_P(ResumedGuestTest, VolumeDoesNotReturnToAGuestThatRanDuringTheSwitchover) 
   expect_resume_to_fail();
 }
 
+TEST_P(ResumedGuestTest, VolumeDoesNotReturnToAGuestThatRanWhenTheDestinationsGuestStarted) {
+  send_event(*destination, kStarted);
+  ASSERT_TRUE(wait_for_owner(*destination));
+  send_event(*destination, kDisconnected);
+  send_event(*owner, kPaused);
+  send_event(*owner, kResumed);
+  expect_resume_to_fail();
+}
+
+TEST_P(ResumedGuestTest, GuestDoesNotUndoAPreparedMigrateCommand) {
+  send_event(*owner, kPaused);
+  ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+  send_event(*owner, kResumed);
+  expect_resume_to_fail();
+}
+
+TEST_P(ResumedGuestTest, GuestDoesNotUndoADirectMigrateCommand) {
+  destination = first_peer;
+  send_event(*owner, kPaused);
+  ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+  send_event(*owner, kResumed);
+  expect_resume_to_fail();
+}
+
+TEST_P(ResumedGuestTest, GuestDoesNotUndoTheTakeoverOfAMigrateCommand) {
+  send_event(*owner, kPaused);
+  set_source_reachable(false);
+  ASSERT_TRUE(run_command(Command::kMigrate, *destination) ||
+              run_command(Command::kMigrate, *destination));
+  set_source_reachable(true);
+  ASSERT_TRUE(simulation->run_for(10s));
+  send_event(*owner, kResumed);
+  expect_resume_to_fail();
+}
+
+// The destination's crash loses the cause of the switchover.
+TEST_P(ResumedGuestTest, GuestWaitsForTheAbortCommandAfterASwitchoverOfUnknownCause) {
+  send_event(*owner, kPaused);
+  destination->get_key_values().set_reachable(false);
+  ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+  destination->get_process().crash();
+  destination->get_key_values().set_reachable(true);
+  destination->start_daemon();
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_predecessor(); }, 30s));
+  send_event(*owner, kResumed);
+  EXPECT_FALSE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_EQ(&get_owner(), destination);
+  ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
+  EXPECT_TRUE(wait_for_write(20s));
+  EXPECT_EQ(cluster->environment.counters["guest: failed request"], 0);
+}
+
 TEST_P(ResumedGuestTest, AbortCommandIgnoresAConnectedGuestOnTheDestination) {
   ASSERT_TRUE(switch_over());
   ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
@@ -161,8 +219,9 @@ TEST_P(ResumedGuestTest, WriteThatATakeoverDroppedRunsAgainAfterTheAbort) {
 
 TEST_P(ResumedGuestTest, SourceThatWasOnceADestinationDoesNotTakeOverFromAWriter) {
   ASSERT_TRUE(switch_over());
-  owner = std::exchange(destination, first_peer);
+  owner = destination;
   ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_NO_FATAL_FAILURE(prepare_migration_to(*first_peer));
   ASSERT_NO_FATAL_FAILURE(write_on_destination_during_abort());
   EXPECT_EQ(&get_owner(), destination);
 }
@@ -170,7 +229,7 @@ TEST_P(ResumedGuestTest, SourceThatWasOnceADestinationDoesNotTakeOverFromAWriter
 TEST_P(ResumedGuestTest, RefusedRenewalEndsTheAbort) {
   ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
   ASSERT_TRUE(simulation->run_for(1s));
-  destination = first_peer;
+  ASSERT_NO_FATAL_FAILURE(prepare_migration_to(*first_peer));
   ASSERT_NO_FATAL_FAILURE(write_on_destination_during_abort());
   get_fabric().heal_partitions();
   EXPECT_TRUE(cluster->run_until([&] { return !volume->record.has_successor(); }, 20s));

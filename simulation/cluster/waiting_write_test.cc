@@ -97,10 +97,13 @@ TEST_P(WaitingWriteTest, WritesRunAgainAfterADeputyHasReusedTheirSequences) {
 TEST_P(WaitingWriteTest, WritesRunAgainAfterADeputyAndAnAbortedMigration) {
   ASSERT_NO_FATAL_FAILURE(cut_off_owner_during_writes(/*are_stored=*/false));
   ASSERT_NO_FATAL_FAILURE(flatten_under_deputy());
-  Operator& client = simulation->get_operator();
-  client.send_command(Command::kMigrate, *volume, destination->get_name());
-  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 40s));
+  const AttachmentId destination_id(volume->record.successor().attachment().id());
+  Guest& destination_guest = *destination->get_guests().at(destination_id);
+  volume->ownership.allow_writes(destination_id);
+  destination_guest.schedule_event(GuestEvent::kStarted);
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_predecessor(); }, 40s));
   ASSERT_EQ(&get_owner(), destination);
+  destination_guest.schedule_event(GuestEvent::kDisconnected);
   // A guest that resumes on the source aborts the migration, and its writes keep waiting.
   volume->ownership.observe_command(OwnershipCommand::kAbort);
   for (const GuestEvent event : {GuestEvent::kStarted, GuestEvent::kPaused, GuestEvent::kResumed})

@@ -5,7 +5,7 @@ import pytest
 from tests.support.cluster import MIB
 from tests.support.guest import BLOCK_BYTES, connect_nbd
 from tests.support.vhost_user import (COMMAND_READ, COMMAND_WRITE, FEATURE_VERSION_1,
-                                      VhostUserClient, VhostUserRing)
+                                      VhostUserClient, VhostUserRing, switch_over_by_guest)
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -13,12 +13,19 @@ BLOCK = b"x" * BLOCK_BYTES
 FEATURE_LOG_ALL = 1 << 26
 
 
+def prepare_destination(volume):
+    return volume.run("prepare-migration", "--to host1")["vhost_user_socket"]
+
+
 @pytest.mark.parametrize("resumes_during_outage", [False, True])
 @pytest.mark.parametrize("steps, may_return", [
     ("migrate pause kill", False),
     ("pause migrate write kill", False),
     ("pause kill fence", False),
-    ("pause migrate kill", True),
+    ("pause migrate kill", False),
+    ("pause kill migrate", False),
+    ("start_destination pause kill", False),
+    ("pause start_destination kill", True),
 ])
 def test_resumed_write_is_answered(cluster, steps, may_return, resumes_during_outage):
     volume = Volume(cluster, "db", MIB)
@@ -26,10 +33,11 @@ def test_resumed_write_is_answered(cluster, steps, may_return, resumes_during_ou
     client = VhostUserClient(addresses["vhost_user_socket"])
     client.start_ring()
     client.write(0, bytes(BLOCK_BYTES))
-    destination_uri = volume.prepare_migration("host1")
+    destination = volume.run("prepare-migration", "--to host1")
     actions = {"pause": client.stop_ring,
                "migrate": lambda: volume.migrate("host1"),
-               "write": lambda: connect_nbd(destination_uri).pwrite(BLOCK, BLOCK_BYTES),
+               "start_destination": lambda: switch_over_by_guest(destination["vhost_user_socket"]),
+               "write": lambda: connect_nbd(destination["nbd_uri"]).pwrite(BLOCK, BLOCK_BYTES),
                "fence": lambda: volume.attach("host2", is_forced=True),
                "kill": lambda: cluster.kill("host0")}
     for step in steps.split():
@@ -55,10 +63,10 @@ def test_guest_that_the_keeper_paused_takes_the_volume_back(cluster, resumes_dur
     ring = VhostUserRing(addresses["vhost_user_socket"], TIMEOUT_S)
     ring.connect()
     ring.start(FEATURE_VERSION_1 | FEATURE_LOG_ALL)
-    volume.prepare_migration("host1")
+    destination_path = prepare_destination(volume)
     cluster.kill("host0")
     ring.stop()
-    volume.migrate("host1")
+    switch_over_by_guest(destination_path)
     if not resumes_during_outage:
         cluster.restart("host0")
     ring.start()
@@ -75,9 +83,9 @@ def test_guest_that_ran_during_the_outage_does_not_take_the_volume_back(cluster)
     ring = VhostUserRing(addresses["vhost_user_socket"], TIMEOUT_S)
     ring.connect()
     ring.start(FEATURE_VERSION_1 | FEATURE_LOG_ALL)
-    volume.prepare_migration("host1")
+    destination_path = prepare_destination(volume)
     cluster.kill("host0")
-    volume.migrate("host1")
+    switch_over_by_guest(destination_path)
     cluster.restart("host0")
     for _ in range(2):
         ring.submit_request(0, COMMAND_READ, 0, BLOCK)
@@ -96,9 +104,10 @@ def test_restart_with_a_resumed_source_keeps_other_connections(cluster):
         volume = Volume(cluster, f"db{index}", MIB)
         clients.append(VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"]))
         clients[-1].start_ring()
-        volume.prepare_migration("host1")
+        destination_path = prepare_destination(volume)
         clients[-1].stop_ring()
-        volume.migrate("host1")
+        switch_over_by_guest(destination_path)
+        volume.wait_for_status(lambda status: status["owner"] == "host1", "the new owner")
     cluster.run("dev pause host1")
     for client in clients:
         client.start_ring()
@@ -147,8 +156,7 @@ def test_running_guests_requests_fail_after_a_fence_during_the_outage(cluster):
 
 def test_guest_that_got_an_error_before_the_crash_does_not_take_the_volume_back(cluster):
     volume, client = start_running_guest(cluster)
-    volume.prepare_migration("host1")
-    volume.migrate("host1")
+    switch_over_by_guest(prepare_destination(volume))
     with pytest.raises(OSError, match="status=1"):
         client.write(0, BLOCK)
     cluster.kill("host0")
@@ -162,9 +170,9 @@ def test_guest_that_got_an_error_before_the_crash_does_not_take_the_volume_back(
 
 def test_resumed_guest_takes_the_volume_back_after_a_crash_during_its_abort(cluster):
     volume, client = start_running_guest(cluster)
-    volume.prepare_migration("host1")
+    destination_path = prepare_destination(volume)
     client.stop_ring()
-    volume.migrate("host1")
+    switch_over_by_guest(destination_path)
     volume.wait_for_status(lambda status: status["owner"] == "host1", "the new owner")
     cluster.run("dev pause host1")
     client.start_ring()
@@ -176,16 +184,16 @@ def test_resumed_guest_takes_the_volume_back_after_a_crash_during_its_abort(clus
 
 def test_completed_abort_is_not_repeated_after_a_crash(cluster):
     volume, client = start_running_guest(cluster)
-    volume.prepare_migration("host1")
+    destination_path = prepare_destination(volume)
     client.stop_ring()
-    volume.migrate("host1")
+    switch_over_by_guest(destination_path)
     volume.wait_for_status(lambda status: status["owner"] == "host1", "the new owner")
     client.start_ring()
     volume.wait_for_status(lambda status: status["owner"] == "host0", "the abort")
-    uri = volume.prepare_migration("host2")
+    destination = volume.run("prepare-migration", "--to host2")
     cluster.kill("host0")
-    volume.migrate("host2")
+    switch_over_by_guest(destination["vhost_user_socket"])
     cluster.restart("host0")
     with pytest.raises(OSError, match="status=1"):
         client.read(0, BLOCK_BYTES)
-    connect_nbd(uri).pwrite(BLOCK, 0)
+    connect_nbd(destination["nbd_uri"]).pwrite(BLOCK, 0)

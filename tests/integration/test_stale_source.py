@@ -81,6 +81,21 @@ def test_resumed_source_waits_for_the_hook_of_the_destination(deployment, volume
         client.wait_for_completion()
 
 
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_paused_domain_does_not_undo_a_forced_migration(deployment, volumes, is_prepared):
+    source = Domain(deployment, "host0").start()
+    client = VhostUserClient(str(source.link_directory / "data/vhost-user"))
+    client.start_ring()
+    client.stop_ring()
+    if is_prepared:
+        volumes[0].prepare_migration("host1")
+    volumes[0].run("migrate", "--to host1 --force")
+    client.start_ring()
+    with pytest.raises(OSError, match="status=1"):
+        client.write(0, BLOCK)
+    assert volumes[0].get_status()["owner"] == "host1"
+
+
 def test_destination_without_libvirt_ends_if_it_starts_beside_a_resumed_source(volumes):
     source = VhostUserClient(volumes[0].run("attach", "--host host0")["vhost_user_socket"])
     source.start_ring()

@@ -42,6 +42,13 @@ def test_paused_guest_resumes_and_outlasts_a_later_crash(cluster, holder, has_mi
     install_current_program(cluster)
     switch_by_restart(cluster)
     client.start_ring()
+    if has_migrated:
+        # The previous release has not recorded whether a command caused the switchover.
+        client.start_write(0, BLOCK)
+        wait_until(lambda: "waits for `volume abort-migration`" in cluster.read_log("host0"),
+                   description="the source's abort")
+        volume.run("abort-migration")
+        client.wait_for_completion()
     assert client.read(0, BLOCK_BYTES) == BLOCK
     wait_for_single_keeper(cluster, "host0", keeper_id)
     assert not kept_path.exists()

@@ -66,6 +66,22 @@ def test_ring_start_moves_the_volume_and_a_resumed_source_takes_it_back(cluster)
     volume.wait_until_converged()
 
 
+def test_guest_that_has_moved_to_another_process_does_not_count_as_paused(cluster):
+    volume, first_process, destination = start_source(cluster)
+    first_process.stop_ring()
+    source = VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"])
+    source.start_ring()
+    first_process.close()
+    destination.start_ring()
+    destination.read(0, 4096)
+    destination.close()
+    source.stop_ring()
+    source.start_ring()
+    with pytest.raises(OSError, match="status=1"):
+        source.write(0, bytes(4096))
+    assert volume.get_status()["owner"] == "host1"
+
+
 def test_source_that_resumes_before_the_switchover_is_recorded_waits_for_it(cluster):
     volume, source, destination = start_source(cluster)
     source.stop_ring()

@@ -164,3 +164,11 @@ class VhostUserClient:
             os.read(self._ring.call, 8)
         if status := self._ring.take_completion()[1]:
             raise OSError(f"virtio-blk status={status}")
+
+
+def switch_over_by_guest(destination_socket_path: str) -> None:
+    """A guest starts on the prepared destination, reads, and exits."""
+    destination = VhostUserClient(destination_socket_path)
+    destination.start_ring()
+    destination.read(0, 4096)
+    destination.close()

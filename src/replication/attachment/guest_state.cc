@@ -26,6 +26,7 @@ std::vector<GuestEffect> GuestState::handle_start(ServiceState service) {
   // A connection from the keeper reports the outage's pause in the same iteration as its start.
   if (was_active_before_restart_) effects.push_back(kScheduleRestorationEnd);
   if (service == ServiceState::kEnded) return effects;
+  was_paused_as_owner_ = false;  // The guest has moved to this connection.
   request_handover();
   effects.push_back(kStartHandover);
   return effects;

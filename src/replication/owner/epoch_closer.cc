@@ -114,16 +114,36 @@ absl::Status EpochCloser::check_preparation(const proto::PrepareHandoverRequest&
     return absl::FailedPreconditionError("the migration is no longer prepared");
   }
   if (request.is_renewal()) return check_recorded_abort(record);
+  if (request.is_without_command() && request.successor().is_abort())
+    return check_abort_without_command(request.successor(), record);
+  return check_abort(request.successor(), record);
+}
+
+// kUnavailable makes the source's requests wait, and kFailedPrecondition makes them fail.
+absl::Status EpochCloser::check_abort_without_command(const proto::Successor& successor,
+                                                      const proto::VolumeRecord& record) const {
+  proto::Successor command_abort = successor;
+  command_abort.clear_is_automatic();
+  REMORA_RETURN_IF_ERROR(check_abort(command_abort, record));
+  const proto::SwitchoverCause cause = record.predecessor().cause();
+  // The hook completes a libvirt migration by a command, and aborts it by another if it fails.
+  if (cause == proto::SWITCHOVER_CAUSE_COMMAND && !record.attachment().vm().is_incoming()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "a command moved volume {} to host {}; only `volume abort-migration` returns it",
+        record.name(), host_.host_name));
+  }
   // Only the hook knows whether the domain has written to its other volumes, or ever can.
-  if (request.is_without_command() && record.attachment().has_vm()) {
-    proto::Successor hook_abort = request.successor();
-    hook_abort.clear_is_automatic();
-    REMORA_RETURN_IF_ERROR(check_abort(hook_abort, record));
+  if (record.attachment().has_vm()) {
     return absl::UnavailableError(fmt::format(
         "volume {} waits for the libvirt hook of host {}, or for `volume abort-migration`",
         record.name(), host_.host_name));
   }
-  return check_abort(request.successor(), record);
+  REMORA_RETURN_IF_ERROR(check_abort(successor, record));
+  if (cause != proto::SWITCHOVER_CAUSE_UNKNOWN) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("volume {} waits for `volume abort-migration`, because a command may have moved "
+                  "it to host {}",
+                  record.name(), host_.host_name));
 }
 
 void EpochCloser::submit_successor_change(const CommandContext& command,
@@ -258,6 +278,8 @@ void EpochCloser::release_to_successor(const proto::ReleaseRequest& request,
     return;
   }
   on_handover_ = std::move(done);
+  successor_->set_cause(request.has_expiry_time() ? proto::SWITCHOVER_CAUSE_GUEST
+                                                  : proto::SWITCHOVER_CAUSE_COMMAND);
   append_release(*successor_);
 }
 
@@ -359,6 +381,7 @@ void EpochCloser::finish_handover(Instant deadline) {
   proto::ReleaseResponse response;
   *response.mutable_record() = writer_.get_volume().record;
   if (is_release_direct_) *response.mutable_direct_successor() = released_successor_;
+  response.set_cause(released_successor_.cause());
   response.set_record_revision(writer_.get_volume().revision);
   response.set_snapshot_stamp(stream_.get_snapshot_stamp().value());
   response.set_release_sequence(release_->sequence.value());

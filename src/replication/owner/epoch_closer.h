@@ -73,6 +73,8 @@ class EpochCloser {
                                  const proto::VolumeRecord& record) const;
   absl::Status check_abort(const proto::Successor& successor,
                            const proto::VolumeRecord& record) const;
+  absl::Status check_abort_without_command(const proto::Successor& successor,
+                                           const proto::VolumeRecord& record) const;
   absl::Status check_recorded_abort(const proto::VolumeRecord& record) const;
   absl::Status check_release_is_awaited(const proto::ReleaseRequest& request) const;
   absl::Status check_release_can_commit() const;

@@ -25,6 +25,11 @@ constexpr Duration kLeaseRenewalMargin = 400ms;
 // this.
 constexpr Duration kHandoverRecordDelay = 50ms;
 
+proto::SwitchoverCause get_switchover_cause(bool is_for_command, bool has_started_guest) {
+  if (is_for_command) return proto::SWITCHOVER_CAUSE_COMMAND;
+  return has_started_guest ? proto::SWITCHOVER_CAUSE_GUEST : proto::SWITCHOVER_CAUSE_UNKNOWN;
+}
+
 // A host's owners send their heartbeats at the same moments, so that those share wake-ups and
 // packets. Hosts differ in phase, lest a store receive all of them at once.
 Duration get_time_to_next_tick(const HostContext& host, Duration interval) {
@@ -69,9 +74,11 @@ void Owner::start_takeover(const Claim& claim, const CommandContext& command) {
 }
 
 void Owner::submit_claim(const Claim& claim, const CommandContext& command) {
+  const proto::SwitchoverCause cause =
+      get_switchover_cause(command.token.has_value(), listener_.has_started_guest());
   writer_.submit_command_change(
       command,
-      [this, claim](proto::VolumeRecord& record) {
+      [this, claim, cause](proto::VolumeRecord& record) {
         // A command's claim that was delayed must not undo a later command.
         if (claim.kind != ClaimKind::kRecovery && record.epoch() != record_.epoch()) {
           return absl::AbortedError(
@@ -83,6 +90,11 @@ void Owner::submit_claim(const Claim& claim, const CommandContext& command) {
                                      record.owner_process_id() == host_.process_ids.exited;
         record.set_owner_process_id(host_.process_ids.current);
         record.set_claim_id(host_.loop.draw_random());
+        // A repeated claim keeps the cause of the first.
+        if (record.successor().attachment().id() == attachment_.id() &&
+            record.attachment().id() != attachment_.id()) {
+          record.mutable_successor()->set_cause(cause);
+        }
         return claim_epoch(record, attachment_, claim.kind, claim.fence);
       },
       [this](const absl::Status& status) { status.ok() ? start_seal() : end_epoch(status); });
@@ -164,7 +176,12 @@ void Owner::start_serving_if_ready() {
 void Owner::start_after_handover(const proto::ReleaseResponse& release) {
   const Sequence release_sequence(release.release_sequence());
   const uint64_t source_epoch = record_.epoch();
-  const proto::Successor& successor = get_successor(release);
+  proto::Successor successor = get_successor(release);
+  // A source of version 0.5.0 sends no cause.
+  successor.set_cause(
+      release.cause() != proto::SWITCHOVER_CAUSE_UNKNOWN
+          ? release.cause()
+          : get_switchover_cause(release.has_direct_successor(), listener_.has_started_guest()));
   shedder_.set_source_host(record_.attachment().host());
   *record_.mutable_successor() = successor;
   record_handover(record_, release_sequence);

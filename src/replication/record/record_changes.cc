@@ -108,6 +108,7 @@ void pass_to_successor(proto::VolumeRecord& record, Sequence release_sequence) {
   if (!record.successor().is_abort()) {
     *record.mutable_predecessor()->mutable_attachment() = record.successor().source();
     record.mutable_predecessor()->set_release_sequence(release_sequence.value());
+    record.mutable_predecessor()->set_cause(record.successor().cause());
   }
 }
 
@@ -237,6 +238,7 @@ proto::Successor make_direct_successor(const proto::VolumeRecord& record,
   *successor.mutable_attachment() = attachment;
   *successor.mutable_source() = record.attachment();
   successor.set_boot_count(boot_count);
+  successor.set_cause(proto::SWITCHOVER_CAUSE_COMMAND);
   successor.set_reserved_epoch(record.opened_epoch() + 1);
   return successor;
 }
