@@ -28,6 +28,7 @@
 #include "os/address_space_holder.h"
 #include "os/background_log.h"
 #include "os/process.h"
+#include "os/release_queue.h"
 #include "os/supervision.h"
 
 namespace remora {
@@ -200,6 +201,7 @@ absl::Status serve_host(const std::filesystem::path& config_path, SharedDescript
   directories.clear();
   spdlog::info("stopped");
   if (daemon->must_exit()) return absl::OkStatus();
+  ReleaseQueue::wait_for_closes(/*timeout=*/1s);
   flush_background_log();
   set_thread_cores(initial_cores).IgnoreError();
   return execute_program(make_daemon_arguments("node", config_path), connections);

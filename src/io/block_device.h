@@ -85,6 +85,9 @@ class BlockDevice {
   virtual void handle_guest_event(GuestEvent event) = 0;
   // The guest is stopped until the requests in flight complete, so no I/O limit may delay them.
   virtual void expedite_requests() {}
+  // True from expedite_requests() until the limits have covered those requests. A frontend that
+  // calls it must take no new request meanwhile.
+  virtual bool has_exceeded_limits() { return false; }
   // Call it for each write in flight whose client has disconnected. The write may now fail
   // instead of waiting for space or for a switchover, and have a partial effect. Completes nothing
   // at once.

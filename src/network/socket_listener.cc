@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "network/sockets.h"
+#include "os/release_queue.h"
 #include "os/system_error.h"
 
 namespace remora {
@@ -31,14 +32,14 @@ SocketListener::~SocketListener() {
 }
 
 void SocketListener::handle_events(uint32_t /*events*/) {
+  if (socket_.get_closer() && socket_.get_closer()->is_full()) return pause_accepting();
   FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket.is_open()) {
     if (errno == EAGAIN || errno == ECONNABORTED) return;
     spdlog::warn(make_errno_status("cannot accept a connection on {}", address_).ToString());
-    reactor_.modify_descriptor(socket_.get(), 0, *this);
-    retry_timer_.start(kAcceptRetryDelay,
-                       [this] { reactor_.modify_descriptor(socket_.get(), EPOLLIN, *this); });
+    pause_accepting();
   } else if (handshakes_ == nullptr) {
+    if (socket_.get_closer()) set_client_socket_closer(socket, socket_.get_closer());
     enlarge_unix_send_buffer(socket);
     handle_connection(Connection{.socket = std::move(socket)});
   } else {
@@ -47,6 +48,12 @@ void SocketListener::handle_events(uint32_t /*events*/) {
                           handle_connection(std::move(connection));
                         }));
   }
+}
+
+void SocketListener::pause_accepting() {
+  reactor_.modify_descriptor(socket_.get(), 0, *this);
+  retry_timer_.start(kAcceptRetryDelay,
+                     [this] { reactor_.modify_descriptor(socket_.get(), EPOLLIN, *this); });
 }
 
 void SocketListener::handle_connection(absl::StatusOr<Connection> connection) {

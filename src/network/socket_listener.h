@@ -12,7 +12,8 @@ class SocketListener final : public Listener, private IoLoop::DescriptorHandler 
  public:
   using AcceptCallback = Callback<void(Connection)>;
 
-  // With null `handshakes`, `socket` is a Unix socket and `address` is its path.
+  // With null `handshakes`, `socket` is a Unix socket and `address` is its path. If it has a
+  // closer, its connections get that too, and wait while that is full.
   SocketListener(IoLoop& reactor, FileDescriptor socket, std::string address,
                  std::shared_ptr<HandshakeThread> handshakes, AcceptCallback on_accept);
   ~SocketListener() override;
@@ -21,6 +22,7 @@ class SocketListener final : public Listener, private IoLoop::DescriptorHandler 
 
  private:
   void handle_events(uint32_t events) override;
+  void pause_accepting();
   void handle_connection(absl::StatusOr<Connection> connection);
 
   IoLoop& reactor_;

@@ -9,6 +9,7 @@
 
 #include "base/thread_saturation.h"
 #include "network/sockets.h"
+#include "os/descriptor_passing.h"
 
 namespace remora {
 namespace {
@@ -21,6 +22,23 @@ constexpr size_t kMaxInlineOutputBytes = 96 * kKiB;
 // A frame with one block stays inline, and one with two does not. See journal/send-offload.md.
 constexpr size_t kMaxSaturatedInlineOutputBytes = 6 * kKiB;
 constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
+
+// Returns 0 if nothing has arrived.
+absl::StatusOr<size_t> receive_bytes(const FileDescriptor& socket, MutableBytes destination) {
+  if (socket.get_closer()) {
+    // Without a control buffer, the kernel would close a client's descriptors on this thread.
+    std::vector<SharedDescriptor> descriptors;
+    const absl::StatusOr<size_t> size_bytes =
+        receive_with_descriptors(socket.get(), destination, descriptors, socket.get_closer());
+    if (!descriptors.empty()) return absl::InvalidArgumentError("the peer has sent a descriptor");
+    return size_bytes.ok() ? size_bytes : absl::UnavailableError(size_bytes.status().message());
+  }
+  const ssize_t size_bytes = recv(socket.get(), destination.data(), destination.size(), 0);
+  if (size_bytes > 0) return size_bytes;
+  if (size_bytes == 0) return absl::UnavailableError(kClosedByPeerMessage);
+  if (errno == EAGAIN) return 0;
+  return absl::UnavailableError(std::generic_category().message(errno));
+}
 
 }  // namespace
 
@@ -191,14 +209,13 @@ void SocketStream::receive_input() {
   const size_t max_bytes = quotas_ != nullptr
                                ? quotas_->input.allocate_bytes(reactor_->get_iteration_count())
                                : SIZE_MAX;
-  const ssize_t size_bytes =
-      recv(socket_.get(), destination.data(), std::min(destination.size(), max_bytes), 0);
+  const absl::StatusOr<size_t> received =
+      receive_bytes(socket_, destination.first(std::min(destination.size(), max_bytes)));
+  if (!received.ok()) return close_stream(received.status());
+  const size_t size_bytes = *received;
+  if (size_bytes == 0) return;
   absl::Status status;
-  if (size_bytes == 0) {
-    status = absl::UnavailableError(kClosedByPeerMessage);
-  } else if (size_bytes < 0) {
-    if (errno != EAGAIN) status = absl::UnavailableError(std::generic_category().message(errno));
-  } else if (decrypter_) {
+  if (decrypter_) {
     ciphertext_.extend_contents(size_bytes);
     Bytes remaining = ciphertext_.get_contents();
     status = decrypter_->decrypt_records(remaining, input_);
@@ -293,6 +310,7 @@ void SocketStream::discard_output() {
 void SocketStream::close_socket() {
   finish_background_send();
   if (socket_.is_open()) reactor_->remove_descriptor(socket_.get(), *this);
+  if (socket_.get_closer()) shutdown(socket_.get(), SHUT_RDWR);  // The close may be late.
   registration_.reset();
   socket_ = {};
 }

@@ -39,6 +39,7 @@ class MeteredDevice final : public BlockDevice {
   }
   void handle_guest_event(GuestEvent event) override { device_.handle_guest_event(event); }
   void expedite_requests() override { device_.expedite_requests(); }
+  bool has_exceeded_limits() override { return device_.has_exceeded_limits(); }
   void abandon_write(const AbandonedWrite& write) override { device_.abandon_write(write); }
   void block_reads(uint64_t offset_bytes, uint64_t size_bytes) override {
     device_.block_reads(offset_bytes, size_bytes);

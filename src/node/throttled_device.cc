@@ -39,11 +39,12 @@ void ThrottledDevice::schedule_pause_check() {
 bool ThrottledDevice::try_admit(uint64_t cost_bytes) {
   if (operations_.units_per_second == 0 && bytes_.units_per_second == 0) return true;
   const Instant now = loop_.get_time();
-  const Instant ready_time = std::max(operations_.ready_time, bytes_.ready_time);
+  const Instant ready_time = get_ready_time();
   if (ready_time > now) {
     timer_.start(ready_time - now, [this] { start_waiting_requests(); });
     return false;
   }
+  expedited_count_ = expedited_bytes_ = 0;
   operations_.charge(1, now);
   bytes_.charge(cost_bytes, now);
   return true;
@@ -58,12 +59,23 @@ void ThrottledDevice::start_waiting_requests() {
 }
 
 void ThrottledDevice::expedite_requests() {
-  for (Request& request : std::exchange(waiting_requests_, {})) {
+  while (!waiting_requests_.empty() && expedited_count_ < kMaxExpeditedCount &&
+         expedited_bytes_ < kMaxExpeditedBytes) {
+    Request request = std::move(waiting_requests_.front());
+    waiting_requests_.pop_front();
+    ++expedited_count_;
+    expedited_bytes_ += request.cost_bytes;
     operations_.charge(1, loop_.get_time());
     bytes_.charge(request.cost_bytes, loop_.get_time());
     request.start();
   }
   forward_abandoned_writes();
+}
+
+bool ThrottledDevice::has_exceeded_limits() {
+  if (expedited_count_ > 0 && get_ready_time() <= loop_.get_time())
+    expedited_count_ = expedited_bytes_ = 0;
+  return expedited_count_ > 0;
 }
 
 void ThrottledDevice::abandon_write(const AbandonedWrite& write) {

@@ -17,6 +17,10 @@ enum class MigrationPause : uint8_t { kNotExpected, kExpected, kStarted };
 class ThrottledDevice final : public BlockDevice {
  public:
   static constexpr Duration kBurstDuration = 100ms;
+  // What may pass ahead of the limits, until those have covered it. A guest can stop its rings at
+  // any time, and a pause that waits for more than this is long without a limit too.
+  static constexpr uint64_t kMaxExpeditedCount = 4096;
+  static constexpr uint64_t kMaxExpeditedBytes = 256 * kMiB;
 
   // `device` outlives this object. Requests pass without a charge until has_started() returns true,
   // so that an attachment gets all the writes that are repeated after a restart before it serves,
@@ -43,6 +47,7 @@ class ThrottledDevice final : public BlockDevice {
   void handle_guest_event(GuestEvent event) override { device_.handle_guest_event(event); }
   // The waiting requests are still charged, which delays later ones.
   void expedite_requests() override;
+  bool has_exceeded_limits() override;
   void abandon_write(const AbandonedWrite& write) override;
   void block_reads(uint64_t offset_bytes, uint64_t size_bytes) override {
     device_.block_reads(offset_bytes, size_bytes);
@@ -68,6 +73,7 @@ class ThrottledDevice final : public BlockDevice {
 
   template <class Function>
   void submit_request(bool is_write, uint64_t cost_bytes, Function start);
+  Instant get_ready_time() const { return std::max(operations_.ready_time, bytes_.ready_time); }
   bool try_admit(uint64_t cost_bytes);
   void start_waiting_requests();
   void schedule_pause_check();
@@ -79,6 +85,8 @@ class ThrottledDevice final : public BlockDevice {
   Callback<MigrationPause()> get_pause_;
   Bucket operations_;
   Bucket bytes_;
+  uint64_t expedited_count_ = 0;  // These two are zero once the limits have covered the requests.
+  uint64_t expedited_bytes_ = 0;
   std::deque<Request> waiting_requests_;
   std::vector<AbandonedWrite> abandoned_writes_;
   Timer timer_;

@@ -69,6 +69,40 @@ TEST_F(ThrottledDeviceTest, ExpeditedRequestsPassAtOnceAndDelayLaterOnes) {
   EXPECT_EQ(count_started(), 201);
 }
 
+TEST_F(ThrottledDeviceTest, ReportsExceededLimitsUntilTheyHaveCoveredTheExpeditedRequests) {
+  set_limits(100, 0);
+  submit_requests(200, kSectorBytes);
+  EXPECT_FALSE(throttled.has_exceeded_limits());
+  throttled.expedite_requests();
+  scheduler.run_for(1500ms);
+  EXPECT_TRUE(throttled.has_exceeded_limits());
+  scheduler.run_for(1s);
+  EXPECT_FALSE(throttled.has_exceeded_limits());
+}
+
+TEST_F(ThrottledDeviceTest, RepeatedStopsExpediteABoundedRequestCount) {
+  set_limits(1, 0);
+  for (int stop_count = 0; stop_count < 100; ++stop_count) {
+    submit_requests(100, kSectorBytes);
+    throttled.expedite_requests();
+  }
+  EXPECT_EQ(count_started(), 1 + ThrottledDevice::kMaxExpeditedCount);
+}
+
+TEST_F(ThrottledDeviceTest, RepeatedStopsExpediteABoundedSizeUntilTheLimitHasCoveredIt) {
+  constexpr uint64_t kRequestCount = ThrottledDevice::kMaxExpeditedBytes / kMiB;
+  set_limits(0, kMiB);
+  for (int stop_count = 0; stop_count < 100; ++stop_count) {
+    submit_requests(10, kMiB);
+    throttled.expedite_requests();
+  }
+  EXPECT_EQ(count_started(), 1 + kRequestCount);
+  scheduler.run_for(std::chrono::seconds(kRequestCount + 1));
+  throttled.expedite_requests();
+  EXPECT_EQ(count_started(), 2 * (1 + kRequestCount));
+  EXPECT_TRUE(std::ranges::is_sorted(device.offsets));
+}
+
 TEST_F(ThrottledDeviceTest, KeepsTheRateAndTheOrderAndSavesOnlyOneBurst) {
   set_limits(1000, 0);
   scheduler.run_for(1h);

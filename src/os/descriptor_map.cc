@@ -25,11 +25,13 @@ absl::Status DescriptorMap::load_entries() {
     std::vector<SharedDescriptor> descriptors;
     REMORA_ASSIGN_OR_RETURN(
         const size_t size_bytes,
-        peek_with_descriptors(reader_->get(), std::as_writable_bytes(std::span(keys)),
-                              descriptors));
+        peek_with_descriptors(reader_->get(), std::as_writable_bytes(std::span(keys)), descriptors,
+                              closer_));
     if (size_bytes == 0) return absl::OkStatus();
-    for (size_t index = 0; index < descriptors.size(); ++index)
+    for (size_t index = 0; index < descriptors.size(); ++index) {
+      erase_descriptor(keys.at(index));
       entries_[keys.at(index)] = std::move(descriptors[index]);
+    }
   }
 }
 
@@ -42,8 +44,15 @@ absl::Status DescriptorMap::set_descriptor(uint64_t key, SharedDescriptor descri
   if (datagram_count_ >= kMaxAppendedDatagramCount + (entries_.size() / kMaxDescriptorsPerMessage))
     REMORA_RETURN_IF_ERROR(compact_log());
   REMORA_RETURN_IF_ERROR(append_datagram({&key, 1}, {&descriptor, 1}));
+  erase_descriptor(key);
   entries_[key] = std::move(descriptor);
   return absl::OkStatus();
+}
+
+void DescriptorMap::erase_descriptor(uint64_t key) {
+  auto entry = entries_.extract(key);
+  if (entry && entry.mapped()->get_closer())
+    erased_descriptors_.push_back(std::move(entry.mapped()));
 }
 
 absl::Status DescriptorMap::compact_log() {
@@ -61,6 +70,7 @@ absl::Status DescriptorMap::compact_log() {
   for (size_t count = 0; count < obsolete_count; ++count, --datagram_count_) {
     if (recv(reader_->get(), nullptr, 0, MSG_DONTWAIT) < 0) return make_errno_status("recv");
   }
+  erased_descriptors_.clear();
   return absl::OkStatus();
 }
 

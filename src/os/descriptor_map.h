@@ -17,6 +17,10 @@ class DescriptorMap {
   DescriptorMap(SharedDescriptor reader, SharedDescriptor writer)
       : reader_(std::move(reader)), writer_(std::move(writer)) {}
 
+  // For a map of untrusted descriptors: load_entries() passes `closer` to the loaded ones.
+  void set_closer(std::shared_ptr<DescriptorCloser> closer) { closer_ = std::move(closer); }
+  const std::shared_ptr<DescriptorCloser>& get_closer() const { return closer_; }
+
   // Call it whenever another instance may have changed the map.
   absl::Status load_entries();
   const Entries& get_entries() const { return entries_; }
@@ -25,7 +29,7 @@ class DescriptorMap {
 
   absl::Status set_descriptor(uint64_t key, SharedDescriptor descriptor);
   // The descriptor stays open, and load_entries() restores it, until the next compaction.
-  void erase_descriptor(uint64_t key) { entries_.erase(key); }
+  void erase_descriptor(uint64_t key);
   // Closes the erased and replaced descriptors.
   absl::Status compact_log();
 
@@ -35,7 +39,10 @@ class DescriptorMap {
 
   SharedDescriptor reader_;
   SharedDescriptor writer_;
+  std::shared_ptr<DescriptorCloser> closer_;
   Entries entries_;
+  // Those with a closer that only the log has. A compaction must not drop their last reference.
+  std::vector<SharedDescriptor> erased_descriptors_;
   size_t datagram_count_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "os/shared_eventfd.h"
 #include "os/system_error.h"
 
 namespace remora {
@@ -18,7 +19,9 @@ struct ControlBuffer {
 };
 
 absl::StatusOr<size_t> receive_with_flags(int socket, MutableBytes bytes,
-                                          std::vector<SharedDescriptor>& descriptors, int flags) {
+                                          std::vector<SharedDescriptor>& descriptors,
+                                          const std::shared_ptr<DescriptorCloser>& closer,
+                                          int flags) {
   ControlBuffer control;
   iovec vector{bytes.data(), bytes.size()};
   msghdr message{.msg_iov = &vector,
@@ -33,7 +36,9 @@ absl::StatusOr<size_t> receive_with_flags(int socket, MutableBytes bytes,
   if (message.msg_controllen > 0 && control.get_header()->cmsg_type == SCM_RIGHTS) {
     const size_t count = (control.get_header()->cmsg_len - CMSG_LEN(0)) / sizeof(int);
     for (const int descriptor : std::span(control.get_descriptors(), count)) {
-      descriptors.push_back(share_descriptor(FileDescriptor(descriptor)));
+      FileDescriptor received(descriptor);
+      if (closer && !is_eventfd(descriptor)) received.set_closer(closer);
+      descriptors.push_back(share_descriptor(std::move(received)));
     }
   }
   if ((message.msg_flags & MSG_CTRUNC) != 0) {
@@ -79,13 +84,15 @@ absl::Status send_with_descriptors(int socket, Bytes bytes,
 }
 
 absl::StatusOr<size_t> receive_with_descriptors(int socket, MutableBytes bytes,
-                                                std::vector<SharedDescriptor>& descriptors) {
-  return receive_with_flags(socket, bytes, descriptors, /*flags=*/0);
+                                                std::vector<SharedDescriptor>& descriptors,
+                                                const std::shared_ptr<DescriptorCloser>& closer) {
+  return receive_with_flags(socket, bytes, descriptors, closer, /*flags=*/0);
 }
 
 absl::StatusOr<size_t> peek_with_descriptors(int socket, MutableBytes bytes,
-                                             std::vector<SharedDescriptor>& descriptors) {
-  return receive_with_flags(socket, bytes, descriptors, MSG_PEEK);
+                                             std::vector<SharedDescriptor>& descriptors,
+                                             const std::shared_ptr<DescriptorCloser>& closer) {
+  return receive_with_flags(socket, bytes, descriptors, closer, MSG_PEEK);
 }
 
 }  // namespace remora

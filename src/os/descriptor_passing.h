@@ -32,11 +32,14 @@ absl::Status send_with_descriptors(int socket, Bytes bytes,
                                    std::span<const SharedDescriptor> descriptors, mmsghdr& call);
 
 // Appends to `descriptors`, and returns the count of bytes received: 0 if none has arrived.
-// Fails with kUnavailable at the end of the stream.
-absl::StatusOr<size_t> receive_with_descriptors(int socket, MutableBytes bytes,
-                                                std::vector<SharedDescriptor>& descriptors);
+// Fails with kUnavailable at the end of the stream. `closer` is for an untrusted peer, and closes
+// each descriptor other than an eventfd.
+absl::StatusOr<size_t> receive_with_descriptors(
+    int socket, MutableBytes bytes, std::vector<SharedDescriptor>& descriptors,
+    const std::shared_ptr<DescriptorCloser>& closer = nullptr);
 // The same, but leaves the bytes and the descriptors in the socket.
-absl::StatusOr<size_t> peek_with_descriptors(int socket, MutableBytes bytes,
-                                             std::vector<SharedDescriptor>& descriptors);
+absl::StatusOr<size_t> peek_with_descriptors(
+    int socket, MutableBytes bytes, std::vector<SharedDescriptor>& descriptors,
+    const std::shared_ptr<DescriptorCloser>& closer = nullptr);
 
 }  // namespace remora

@@ -12,6 +12,7 @@ from tests.integration import test_libvirt_hook
 from tests.integration.test_libvirt_hook import BLOCK, DOMAIN_UUID, Domain, get_hosts
 from tests.support.cluster import MIB, CommandError
 from tests.support.hook_processes import kill_hook_processes, wait_for_hook_exit
+from tests.support.known_bugs import expect_bug
 from tests.support.nbd_handle import NbdHandle
 from tests.integration.test_devices import run_or_skip
 from tests.support.waiting import wait_until
@@ -274,7 +275,8 @@ def test_killed_monitor_refuses_a_migration_and_delays_the_writes_of_one(deploym
     assert_writes_fail(destination)
 
 
-def test_limit_does_not_delay_requests_during_the_pause(deployment, volumes, source):
+@pytest.mark.parametrize("has_iothread", [False, True])
+def test_limit_does_not_delay_requests_during_the_pause(deployment, volumes, source, has_iothread):
     start_migration(deployment, source)
     volumes[0].run("limit", "--bandwidth 1MiB")
     handle = source.handles["data"]
@@ -287,5 +289,9 @@ def test_limit_does_not_delay_requests_during_the_pause(deployment, volumes, sou
         return handle.aio_in_flight()
 
     assert count_pending_requests() > 0
+    if has_iothread:  # QEMU then waits for the replies before it reports the pause.
+        with expect_bug("P27", TimeoutError):
+            wait_until(lambda: count_pending_requests() == 0, description="the replies",
+                       timeout_s=3)
     source.save_status("paused", "migration", "perform3")
     wait_until(lambda: count_pending_requests() == 0, description="the replies")

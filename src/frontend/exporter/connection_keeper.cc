@@ -10,6 +10,7 @@
 #include "frontend/exporter/connection_store.h"
 #include "frontend/exporter/standby_server.h"
 #include "network/socket_listener.h"
+#include "os/release_queue.h"
 #include "os/socket_access.h"
 #include "os/system_error.h"
 
@@ -95,6 +96,7 @@ absl::Status keep_connections(const std::string& socket_directory) {
   }
   REMORA_ASSIGN_OR_RETURN(const auto store, ConnectionStore::open(descriptors[0]));
   REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, duplicate_descriptor(*descriptors[1]));
+  socket.set_closer(ReleaseQueue::create());
   REMORA_ASSIGN_OR_RETURN(const auto reactor, Reactor::create());
   ConnectionKeeper keeper(*reactor, socket_directory, *store, number);
   // Without an address, the listener does not delete the path, which a newer keeper may have.

@@ -63,6 +63,7 @@ absl::Status SocketExport::listen(const std::string& path_prefix) {
 absl::StatusOr<std::unique_ptr<Listener>> SocketExport::create_listener(
     const std::string& path, SocketListener::AcceptCallback on_accept) {
   REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, open_unix_listener(path));
+  socket.set_closer(release_queue_);
   REMORA_RETURN_IF_ERROR(restore_socket_reservation(path));
   auto accept_if_permitted = [this, path,
                               on_accept = std::move(on_accept)](Connection connection) mutable {

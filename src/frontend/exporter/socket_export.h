@@ -15,6 +15,7 @@
 #include "io/switchover_listener.h"
 #include "network/socket_listener.h"
 #include "network/transfer_quota.h"
+#include "os/release_queue.h"
 #include "os/socket_access.h"
 
 namespace remora {
@@ -99,6 +100,7 @@ class SocketExport final : public Export,
   ExportContext context_;
   IncomingVolume incoming_volume_;
   std::unique_ptr<DomainMonitorClient> monitor_client_;
+  const std::shared_ptr<ReleaseQueue> release_queue_ = ReleaseQueue::create();
   StreamQuotas nbd_quotas_;
   nbd::Server nbd_server_;
   vhost::Server vhost_server_;

@@ -39,7 +39,8 @@ class StandbyServer::Connection {
                 [this, &reactor] { reactor.defer(lifetime_.guard([this] { session_.update(); })); },
             .report_start = std::bind_front(report_guest_start, socket_path),
             .executes_requests = false},
-        session_(reactor, context_, /*registry=*/nullptr, std::move(record)) {}
+        session_(reactor, context_, /*registry=*/nullptr, std::move(record),
+                 vhost::MappingBudget::create()) {}
   ~Connection() { session_.release_record(); }
 
   vhost::Session& get_session() { return session_; }

@@ -7,6 +7,7 @@
 #include "frontend/exporter/legacy_connections.h"
 #include "network/sockets.h"
 #include "os/files.h"
+#include "os/release_queue.h"
 #include "os/system_error.h"
 #include "proto/restart.pb.h"
 
@@ -108,6 +109,7 @@ absl::StatusOr<SuspendedExport> decode_export(const proto::ExportState& state,
   for (const proto::NbdConnectionState& connection : state.nbd_connections()) {
     REMORA_ASSIGN_OR_RETURN(const auto shared, list.get_descriptor(connection.socket_index()));
     REMORA_ASSIGN_OR_RETURN(FileDescriptor socket, duplicate_descriptor(*shared));
+    set_client_socket_closer(socket, ReleaseQueue::create());
     suspended.nbd_connections.push_back(
         {{connection.has_structured_replies(), connection.has_allocation_context()},
          {std::move(socket), connection.input(), connection.output()}});

@@ -1,12 +1,9 @@
 #include "frontend/vhost_user_blk/backend.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include <filesystem>
-
 #include "base/status_macros.h"
-#include "os/system_error.h"
+#include "os/shared_eventfd.h"
 
 namespace remora::vhost {
 namespace {
@@ -14,13 +11,20 @@ namespace {
 // Any other kind of file could block the reactor, or could not be watched.
 absl::StatusOr<SharedDescriptor> get_event_descriptor(const Message& message) {
   REMORA_ASSIGN_OR_RETURN(SharedDescriptor descriptor, message.get_descriptor());
-  std::error_code error;
-  if (std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor->get()), error) !=
-      "anon_inode:[eventfd]") {
+  if (!is_eventfd(descriptor->get()))
     return absl::InvalidArgumentError("the descriptor is not an eventfd");
-  }
-  if (fcntl(descriptor->get(), F_SETFL, O_NONBLOCK) != 0) return make_errno_status("fcntl");
+  REMORA_RETURN_IF_ERROR(prepare_eventfd_signals());
   return descriptor;
+}
+
+// A send to another kind of socket takes a lock that the client can hold.
+absl::StatusOr<SharedDescriptor> get_unix_socket(const Message& message) {
+  REMORA_ASSIGN_OR_RETURN(SharedDescriptor descriptor, message.get_descriptor());
+  int domain = AF_UNSPEC;
+  socklen_t size_bytes = sizeof domain;
+  getsockopt(descriptor->get(), SOL_SOCKET, SO_DOMAIN, &domain, &size_bytes);
+  if (domain == AF_UNIX) return descriptor;
+  return absl::InvalidArgumentError("the descriptor is not a Unix socket");
 }
 
 absl::StatusOr<uint64_t> parse_features(const Message& message) {
@@ -103,7 +107,7 @@ absl::Status Backend::apply_message(const Message& message) {
     case RequestType::kSetInflightRegion:
       return set_inflight_region(message);
     case RequestType::kSetBackendChannel: {
-      REMORA_ASSIGN_OR_RETURN(backend_channel_, message.get_descriptor());
+      REMORA_ASSIGN_OR_RETURN(backend_channel_, get_unix_socket(message));
       return absl::OkStatus();
     }
     case RequestType::kSetRingSize:

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/status_macros.h"
+#include "os/release_queue.h"
 #include "os/system_error.h"
 
 namespace remora::vhost {
@@ -69,6 +70,7 @@ struct ConnectionRecord::Layout {
   uint64_t last_allocated_key;
   AttachmentId attachment_id;
   bool is_suspended;
+  bool has_created_hold;  // Padding in version 0.5.0.
   ConfigurationLog::Layout configuration;
   DoubleBuffered<Attachment> attachment;
   CommittedRangeTable::Layout committed_ranges;
@@ -89,6 +91,8 @@ ConnectionRecord::ConnectionRecord(SharedState state)
 
 absl::StatusOr<ConnectionRecord::Pointer> ConnectionRecord::create(SharedDescriptor socket) {
   REMORA_ASSIGN_OR_RETURN(SharedState state, SharedState::create(get_format()));
+  state.get_descriptors().set_closer(socket->get_closer() ? socket->get_closer()
+                                                          : ReleaseQueue::create());
   REMORA_RETURN_IF_ERROR(state.get_descriptors().set_descriptor(kSocketKey, socket));
   Pointer record(new ConnectionRecord(std::move(state)));
   record->socket_ = std::move(socket);
@@ -107,6 +111,7 @@ absl::StatusOr<ConnectionRecord::Pointer> ConnectionRecord::open(SharedDescripto
 
 absl::Status ConnectionRecord::recover_state() {
   DescriptorMap& descriptors = state_.get_descriptors();
+  descriptors.set_closer(ReleaseQueue::create());
   REMORA_RETURN_IF_ERROR(descriptors.load_entries());
   const ConnectionHold ended_hold(descriptors.find_descriptor(kHoldKey));
   socket_ = descriptors.find_descriptor(kSocketKey);
@@ -176,10 +181,22 @@ absl::StatusOr<MutableBytes> ConnectionRecord::get_missing_bytes() const {
 
 // Descriptors are stored before their bytes are consumed, so this process never has the only copy.
 absl::StatusOr<bool> ConnectionRecord::receive_bytes(MutableBytes destination) {
+  // A client can take this socket out of a hold, and receive from it between the peek and the read.
+  // The read then drops descriptors that the peek has not returned.
+  std::optional<LingerInterrupter> interrupter;
+  if (layout_.has_created_hold) interrupter.emplace();
+  const std::shared_ptr<DescriptorCloser>& closer = state_.get_descriptors().get_closer();
   std::vector<SharedDescriptor> descriptors;
   REMORA_ASSIGN_OR_RETURN(const size_t size_bytes,
-                          peek_with_descriptors(socket_->get(), destination, descriptors));
+                          peek_with_descriptors(socket_->get(), destination, descriptors, closer));
   if (size_bytes == 0) return false;
+  const auto has_closer = [](const SharedDescriptor& file) {
+    return file->get_closer() != nullptr;
+  };
+  if (std::ranges::any_of(descriptors, has_closer) && closer->is_full()) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "descriptor_count={} of the client wait to be closed", ReleaseQueue::kMaxTaskCount));
+  }
   Progress progress = load_progress();
   REMORA_ASSIGN_OR_RETURN(progress.keys_after_receive_call,
                           append_descriptors(progress.keys, descriptors));
@@ -270,6 +287,7 @@ void ConnectionRecord::set_guest_history(GuestHistory history) {
 }
 
 absl::StatusOr<std::unique_ptr<ConnectionHold>> ConnectionRecord::create_hold() {
+  store_in_order(layout_.has_created_hold, true);
   REMORA_ASSIGN_OR_RETURN(auto hold, ConnectionHold::create(socket_));
   REMORA_RETURN_IF_ERROR(state_.get_descriptors().set_descriptor(kHoldKey, hold->get_descriptor()));
   return hold;

@@ -25,7 +25,7 @@ absl::Status GuestMemory::set_regions(std::span<const MemoryRegion> regions,
     if (old_region != old_regions.end()) {
       regions_.push_back({layout, old_region->memory});
     } else {
-      REMORA_ASSIGN_OR_RETURN(auto memory, SharedMemory::map_file(files[index], range));
+      REMORA_ASSIGN_OR_RETURN(auto memory, SharedMemory::map_file(files[index], range, budget_));
       regions_.push_back({layout, std::move(memory)});
     }
   }
@@ -39,7 +39,7 @@ absl::Status GuestMemory::set_log(SharedDescriptor file, FileRange range) {
     return absl::InvalidArgumentError(
         fmt::format("log size_bytes={} exceeds the maximum of {}", range.size_bytes, kMaxLogBytes));
   }
-  REMORA_ASSIGN_OR_RETURN(log_, SharedMemory::map_file(std::move(file), range));
+  REMORA_ASSIGN_OR_RETURN(log_, SharedMemory::map_file(std::move(file), range, budget_));
   next_slice_address_ = 0;
   return absl::OkStatus();
 }

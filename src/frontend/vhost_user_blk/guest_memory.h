@@ -15,6 +15,9 @@ class GuestMemory {
  public:
   static constexpr uint64_t kMaxSizeBytes = 4096 * kGiB;
 
+  explicit GuestMemory(std::shared_ptr<MappingBudget> budget = MappingBudget::create())
+      : budget_(std::move(budget)) {}
+
   // Replaces the regions; `files` has one descriptor for each. An unchanged region keeps its
   // mapping. Invalidates the results of find_user_range(), also if it fails.
   absl::Status set_regions(std::span<const MemoryRegion> regions,
@@ -50,6 +53,7 @@ class GuestMemory {
   // Returns the prefix of the range that lies in one region; empty if there is none.
   MutableBytes find_prefix(uint64_t guest_address, uint64_t size_bytes) const;
 
+  std::shared_ptr<MappingBudget> budget_;
   std::vector<Region> regions_;
   std::unique_ptr<SharedMemory> log_;
   uint64_t next_slice_address_ = 0;

@@ -1,9 +1,9 @@
 #include "frontend/vhost_user_blk/queue.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 
 #include "base/status_macros.h"
+#include "os/shared_eventfd.h"
 
 namespace remora::vhost {
 namespace {
@@ -13,6 +13,7 @@ constexpr size_t kBatchRequestCount = 32;
 constexpr size_t kBatchBytes = 256 * kKiB;
 // About a millisecond of an otherwise idle reactor. Idle rings must not slow a busy one.
 constexpr uint32_t kMaxEmptyPollCount = 2048;
+constexpr Duration kLimitPollInterval = 10ms;
 
 }  // namespace
 
@@ -99,8 +100,7 @@ void Queue::resume_if_blocked() {
 }
 
 void Queue::handle_events(uint32_t /*events*/) {
-  eventfd_t notification_count = 0;
-  eventfd_read(kick_->get(), &notification_count);
+  clear_eventfd(kick_->get());
   start_polling();
   if (state_ == State::kPolling) poll();
 }
@@ -153,10 +153,8 @@ bool Queue::poll() {
     if (!(slot && environment_.executor.is_recovered_mutation(*slot)) &&
         (request_count >= kBatchRequestCount || payload_bytes >= kBatchBytes))
       break;
-    // A new request may be beyond the size that the device has before the switchover.
-    const bool awaits_size =
-        environment_.context.is_awaiting_switchover && !slot && !ring_->has_recovered_chains();
-    if (!awaits_size && environment_.executor.check_capacity(slot)) {
+    const bool is_new_request = !slot && !ring_->has_recovered_chains();
+    if ((!is_new_request || check_new_request()) && environment_.executor.check_capacity(slot)) {
       const RequestExecutor::Progress progress = slot ? submit_next_part() : take_request();
       payload_bytes += progress.payload_bytes;
       ++request_count;
@@ -171,6 +169,15 @@ bool Queue::poll() {
     try_stop_polling();
   }
   return request_count > 0;
+}
+
+bool Queue::check_new_request() {
+  // It may be beyond the size that the device has before the switchover.
+  if (environment_.context.is_awaiting_switchover) return false;
+  // The next stop would expedite it too. A stop does not wait for a request in the ring.
+  if (!environment_.context.device.has_exceeded_limits()) return true;
+  limit_timer_.start(kLimitPollInterval, [this] { resume_if_blocked(); });
+  return false;
 }
 
 RequestExecutor::Progress Queue::take_request() {
@@ -220,13 +227,14 @@ void Queue::publish_completions() {
 }
 
 void Queue::send_interrupt() {
-  if (call_) eventfd_write(call_->get(), 1);
+  if (call_) signal_eventfd(call_->get());
 }
 
 void Queue::set_kick_descriptor(SharedDescriptor kick) {
   if (kick_) environment_.reactor.remove_descriptor(kick_->get(), *this);
   kick_ = std::move(kick);
-  if (kick_) environment_.reactor.add_descriptor(kick_->get(), EPOLLIN, *this);
+  // With EFD_SEMAPHORE, a read does not end the readiness.
+  if (kick_) environment_.reactor.add_descriptor(kick_->get(), EPOLLIN | EPOLLET, *this);
 }
 
 }  // namespace remora::vhost

@@ -82,6 +82,8 @@ class Queue final : private IoLoop::DescriptorHandler,
   bool try_stop_polling();
   bool accepts_new_requests() const { return is_enabled_ && !is_stopping_ && !is_halted_; }
   bool has_requests() const;
+  // Returns false if a new request must stay in the ring until resume_if_blocked().
+  bool check_new_request();
   RequestExecutor::Progress take_request();
   RequestExecutor::Progress submit_next_part();
   void publish_completions();
@@ -111,6 +113,7 @@ class Queue final : private IoLoop::DescriptorHandler,
   bool is_halted_ = false;
   bool has_logged_violation_ = false;
   uint16_t stopped_index_ = 0;
+  Timer limit_timer_{environment_.reactor};
   Lifetime lifetime_;
 };
 

@@ -36,7 +36,7 @@ std::vector<ConnectionRecord::Pointer> Server::suspend_sessions() {
 }
 
 void Server::resume_session(ConnectionRecord::Pointer record) {
-  sessions_.emplace_back(reactor_, context_, registry_, std::move(record));
+  sessions_.emplace_back(reactor_, context_, registry_, std::move(record), mapping_budget_);
 }
 
 void Server::update_sessions() {

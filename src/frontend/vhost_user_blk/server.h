@@ -38,6 +38,7 @@ class Server {
   IoLoop& reactor_;
   ExportContext& context_;
   Session::Registry* const registry_;
+  const std::shared_ptr<MappingBudget> mapping_budget_ = MappingBudget::create();
   std::list<Session> sessions_;
   bool has_read_barrier_ = false;
 };

@@ -428,6 +428,19 @@ TEST(VhostRequestDecodingTest, AcceptsUpToOneGibibyte) {
   EXPECT_FALSE(decode_request(memory, chain, 2 * kGiB).ok());
 }
 
+TEST_F(VhostServerTest, RequestsStayInTheRingWhileTheLimitsAreExceeded) {
+  device.is_above_limits = true;
+  submit_sector_write(0, 'a');
+  server.run_iterations();
+  client.stop_rings();
+  client.start_rings();
+  server.run_iterations();
+  EXPECT_EQ(device.request_count, 0);
+  device.is_above_limits = false;
+  while (device.request_count == 0) server.run_iterations(1);
+  EXPECT_THAT(take_completed_slots(), ElementsAre(0));
+}
+
 TEST_F(VhostServerTest, StopWaitsForRequestsInFlightAndTakesNoOther) {
   device.is_paused = true;
   submit_sector_write(0, 'a');

@@ -14,12 +14,13 @@ constexpr size_t kBatchMessageCount = 64;
 }  // namespace
 
 Session::Session(IoLoop& reactor, ExportContext& context, Registry* registry,
-                 ConnectionRecord::Pointer record)
+                 ConnectionRecord::Pointer record, std::shared_ptr<MappingBudget> budget)
     : reactor_(reactor),
       context_(context),
       registry_(registry),
       record_(std::move(record)),
       record_lock_(record_->acquire_lock()),
+      memory_(std::move(budget)),
       executor_(context, memory_, record_->get_committed_ranges()),
       backend_(Queue::Environment{reactor, context, memory_, executor_}) {
   reactor_.add_descriptor(record_->get_socket().get(), EPOLLIN, *this);
@@ -28,6 +29,7 @@ Session::Session(IoLoop& reactor, ExportContext& context, Registry* registry,
 }
 
 Session::~Session() {
+  hold_.reset();  // It must not have the socket's last reference.
   if (is_connected()) release_record()->close_connection();
 }
 
@@ -174,7 +176,7 @@ void Session::close_on_error(const absl::Status& status) {
   hold_.reset();
   deferred_message_.reset();
   release_record()->close_connection();
-  memory_ = {};  // Last, so that the thread that unmaps a file also frees it.
+  memory_ = GuestMemory();
   context_.schedule_update();
 }
 

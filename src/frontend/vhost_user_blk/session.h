@@ -24,7 +24,7 @@ class Session final : private IoLoop::DescriptorHandler, private IoLoop::MoveLis
 
   // Continues from `record`. `registry` is null, or outlives the session.
   Session(IoLoop& reactor, ExportContext& context, Registry* registry,
-          ConnectionRecord::Pointer record);
+          ConnectionRecord::Pointer record, std::shared_ptr<MappingBudget> budget);
   ~Session() override;
 
   // Leaves the connection open. Returns null if it is closed. Only destruction may follow.

@@ -1,13 +1,14 @@
 #include "frontend/vhost_user_blk/shared_memory.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <mutex>
 #include <shared_mutex>
 
 #include "base/check.h"
+#include "base/status_macros.h"
 #include "base/types.h"
-#include "base/worker_pool.h"
 #include "os/system_error.h"
 
 namespace remora::vhost {
@@ -29,16 +30,23 @@ size_t release_slice(MutableBytes mapping, size_t offset_bytes) {
   return offset_bytes + size_bytes;
 }
 
-// Never destroyed, so that an exit does not wait for it.
-WorkerPool& get_unmap_pool() {
-  static auto* pool = new WorkerPool("guest-unmap", /*max_thread_count=*/4);
-  return *pool;
+// The client may be the server of a FUSE file, and then decides how long fstat() and each page
+// fault take. Like a network's file system, FUSE has no device. Only tmpfs and hugetlbfs have
+// seals.
+absl::StatusOr<struct statx> get_attributes(const FileDescriptor& file) {
+  struct statx attributes{};
+  if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &attributes) !=
+      0)
+    return make_errno_status("statx");
+  if (attributes.stx_dev_major != 0 || fcntl(file.get(), F_GET_SEALS) >= 0) return attributes;
+  return absl::InvalidArgumentError(
+      "the memory file is not a memfd, and not on tmpfs, hugetlbfs or a block device");
 }
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::map_file(SharedDescriptor file,
-                                                                     FileRange range) {
+absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::map_file(
+    SharedDescriptor file, FileRange range, std::shared_ptr<MappingBudget> budget) {
   static std::once_flag handler_flag;
   std::call_once(handler_flag, [] {
     struct sigaction action{};
@@ -47,9 +55,8 @@ absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::map_file(SharedDescr
     REMORA_CHECK(sigaction(SIGBUS, &action, &previous_bus_action) == 0);
   });
 
-  struct stat attributes{};
-  if (fstat(file->get(), &attributes) != 0) return make_errno_status("fstat");
-  const uint64_t file_bytes = S_ISREG(attributes.st_mode) ? attributes.st_size : 0;
+  REMORA_ASSIGN_OR_RETURN(const struct statx attributes, get_attributes(*file));
+  const uint64_t file_bytes = S_ISREG(attributes.stx_mode) ? attributes.stx_size : 0;
   if (range.size_bytes == 0 || range.offset_bytes > file_bytes ||
       range.size_bytes > file_bytes - range.offset_bytes) {
     return absl::InvalidArgumentError(
@@ -57,22 +64,32 @@ absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::map_file(SharedDescr
                     range.offset_bytes, range.size_bytes, file_bytes));
   }
   // hugetlbfs reports its page size as the block size, and maps only whole pages.
-  const uint64_t page_bytes = std::max<uint64_t>(attributes.st_blksize, getpagesize());
+  const uint64_t page_bytes = std::max<uint64_t>(attributes.stx_blksize, getpagesize());
   const uint64_t skipped_bytes = range.offset_bytes % page_bytes;
   const uint64_t mapped_bytes =
       divide_rounding_up(skipped_bytes + range.size_bytes, page_bytes) * page_bytes;
+  REMORA_RETURN_IF_ERROR(budget->reserve_bytes(mapped_bytes));
   void* address = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
                        file->get(), range.offset_bytes - skipped_bytes);
-  if (address == MAP_FAILED) return make_errno_status("cannot map {} bytes", mapped_bytes);
+  if (address == MAP_FAILED) {
+    absl::Status status = make_errno_status("cannot map {} bytes", mapped_bytes);
+    budget->release_bytes(mapped_bytes);
+    return status;
+  }
   madvise(address, mapped_bytes, MADV_DONTDUMP);
   const MutableBytes mapping(static_cast<std::byte*>(address), mapped_bytes);
-  return std::unique_ptr<SharedMemory>(new SharedMemory(
-      std::move(file), range, mapping, mapping.subspan(skipped_bytes, range.size_bytes)));
+  return std::unique_ptr<SharedMemory>(
+      new SharedMemory(std::move(file), range, mapping,
+                       mapping.subspan(skipped_bytes, range.size_bytes), std::move(budget)));
 }
 
 SharedMemory::SharedMemory(SharedDescriptor file, FileRange range, MutableBytes mapping,
-                           MutableBytes bytes)
-    : file_(std::move(file)), range_(range), mapping_(mapping), bytes_(bytes) {
+                           MutableBytes bytes, std::shared_ptr<MappingBudget> budget)
+    : file_(std::move(file)),
+      range_(range),
+      mapping_(mapping),
+      bytes_(bytes),
+      budget_(std::move(budget)) {
   const std::scoped_lock lock(list_mutex);
   next_ = std::exchange(first_mapping, this);
 }
@@ -85,20 +102,23 @@ SharedMemory::~SharedMemory() {
   lock.unlock();
   if (mapping_.size() <= kSliceBytes) {
     munmap(mapping_.data(), mapping_.size());
+    budget_->release_bytes(mapping_.size());
     return;
   }
   // Takes seconds for a large guest, whose memory is also freed here if it has exited.
-  get_unmap_pool().submit_task([mapping = mapping_, file = std::move(file_)] {
+  auto unmap = [mapping = mapping_] {
     for (size_t offset = 0; offset < mapping.size();) offset = release_slice(mapping, offset);
     munmap(mapping.data(), mapping.size());
-  });
+  };
+  budget_->release_after(std::move(unmap), mapping_.size());
 }
 
 bool SharedMemory::is_mapping_of(const FileDescriptor& file, FileRange range) const {
-  struct stat mapped{};
-  struct stat other{};
-  return range == range_ && fstat(file_->get(), &mapped) == 0 && fstat(file.get(), &other) == 0 &&
-         mapped.st_dev == other.st_dev && mapped.st_ino == other.st_ino;
+  if (range != range_) return false;
+  const auto mapped = get_attributes(*file_);
+  const auto other = get_attributes(file);
+  return mapped.ok() && other.ok() && mapped->stx_dev_major == other->stx_dev_major &&
+         mapped->stx_dev_minor == other->stx_dev_minor && mapped->stx_ino == other->stx_ino;
 }
 
 void SharedMemory::handle_bus_error(int /*signal_number*/, siginfo_t* information,

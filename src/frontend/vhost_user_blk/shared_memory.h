@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "frontend/vhost_user_blk/mapping_budget.h"
 #include "frontend/vhost_user_blk/protocol.h"
 #include "os/descriptor_passing.h"
 
@@ -19,8 +20,9 @@ namespace remora::vhost {
 // Thread ownership: one thread at a time.
 class SharedMemory {
  public:
-  static absl::StatusOr<std::unique_ptr<SharedMemory>> map_file(SharedDescriptor file,
-                                                                FileRange range);
+  static absl::StatusOr<std::unique_ptr<SharedMemory>> map_file(
+      SharedDescriptor file, FileRange range,
+      std::shared_ptr<MappingBudget> budget = MappingBudget::create());
   SharedMemory(const SharedMemory&) = delete;
   SharedMemory& operator=(const SharedMemory&) = delete;
   ~SharedMemory();
@@ -33,7 +35,8 @@ class SharedMemory {
   }
 
  private:
-  SharedMemory(SharedDescriptor file, FileRange range, MutableBytes mapping, MutableBytes bytes);
+  SharedMemory(SharedDescriptor file, FileRange range, MutableBytes mapping, MutableBytes bytes,
+               std::shared_ptr<MappingBudget> budget);
 
   static void handle_bus_error(int signal_number, siginfo_t* information, void* context);
 
@@ -41,6 +44,7 @@ class SharedMemory {
   FileRange range_;
   MutableBytes mapping_;  // The whole pages that contain `bytes_`.
   MutableBytes bytes_;
+  std::shared_ptr<MappingBudget> budget_;
   volatile std::sig_atomic_t has_faulted_ = 0;
   SharedMemory* next_;  // In the list of all mappings.
 };

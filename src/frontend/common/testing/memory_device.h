@@ -50,6 +50,7 @@ class MemoryDevice final : public BlockDevice {
   void handle_guest_event(GuestEvent event) override { guest_events.push_back(event); }
 
   void expedite_requests() override { expedited_count = request_count; }
+  bool has_exceeded_limits() override { return is_above_limits; }
   // These two delay no read.
   void block_reads(uint64_t /*offset_bytes*/, uint64_t size_bytes) override {
     blocked_bytes += size_bytes;
@@ -76,6 +77,7 @@ class MemoryDevice final : public BlockDevice {
   bool is_paused = false;
   size_t request_count = 0;
   size_t expedited_count = 0;
+  bool is_above_limits = false;
   uint64_t blocked_bytes = 0;
   std::vector<GuestEvent> guest_events;
   WriteProgress last_write_progress;

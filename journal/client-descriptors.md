@@ -1,0 +1,45 @@
+# Descriptors from clients
+
+One tenant could stop an I/O thread through an [eventfd](bugs/A15-blocking-eventfd.md) or a [socket](bugs/A16-lingering-socket.md), or
+[fill the address space](bugs/A17-memory-tables-exhaust-address-space.md). The daemon had checked each descriptor's type, but the client
+shares its state, and even a close can block.
+
+## The audit
+
+The daemon and the keeper share this code.
+
+| Descriptor | What a client could do | Rule |
+|---|---|---|
+| Call eventfd | Fill it, and clear `O_NONBLOCK` | Signalled by an AIO completion |
+| Kick eventfd | Empty it before the read; keep it readable with `EFD_SEMAPHORE` | `RWF_NOWAIT`; edge-triggered |
+| Memory, log and in-flight files | Serve them by FUSE; make the last close free a large file; replace them in a loop | Refused without a block device or seals, by calls that never reach a FUSE server; released on another thread; a budget |
+| Backend channel | Pass any file | A Unix socket |
+| Any other, also on NBD | Make its close block | Received, and closed on another thread |
+| The connection and the listener | Queue such descriptors in them | Closed on another thread; `SO_OOBINLINE` |
+| A connection's descriptor log | Make a compaction drop the last reference | The process keeps its own until after the compaction |
+| The hold of a migration | Take the daemon's socket out of it, and race the daemon's peek | After a hold, a timer interrupts the daemon's receive call |
+
+The closer is a property of `FileDescriptor`, so refusals and error paths need no code of their own. Each attachment's closes run in order
+on one thread of a pool. One that blocks fills only that queue, and the attachment's listeners then stop accepting.
+
+A signal ends a linger, so a timer signals the closing thread each millisecond. Without it, a client could keep a thread for each attachment
+that it ever had, and the `exec()` of a reload would close the queued descriptors itself.
+
+## Signalling an eventfd
+
+| Option | Result |
+|---|---|
+| `pwritev2()` with `RWF_NOWAIT`, or an io_uring write | An eventfd supports the flag only for reads. io_uring then consults `O_NONBLOCK`. |
+| Poll before the write | Another system call, and a race. |
+| Write on another thread | A wake-up for each interrupt. |
+| An io_uring with the eventfd registered | One ring for each queue, created inside a migration's pause. |
+| AIO with `IOCB_FLAG_RESFD` (chosen) | An interrupt takes 0.90 µs of CPU instead of 0.36 µs, in a loop of the system calls alone. One in 256 needs a second call, which discards the completions. |
+
+Only the last was built.
+
+## What remains
+
+- Guest memory in a file on a disk is accepted, because that is libvirt's default for shared memory. Its page faults delay the I/O thread.
+- A FUSE server that never answers a flush holds its attachment's closing thread, and so delays the daemon's exit or reload. Linux cannot drop a
+  received descriptor without that flush. FUSE was not tested.
+- A client that passes its own end of the connection stays connected after its exit, within the limit of four connections.
