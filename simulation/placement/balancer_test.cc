@@ -240,6 +240,27 @@ TEST_F(OvercommitTest, MovesOfOneRoundTogetherDoNotOvercommitTheirTarget) {
   EXPECT_EQ(get_host_status("host6").provisioned_bytes(), 2 * kVolumeBytes);
 }
 
+// Three hosts leave no other target, and the small copies must make way for a large one.
+TEST_F(BalancerTest, CopiesMoveBetweenTheStoresOfAHost) {
+  add_hosts(3, kCapacityBytes, /*store_count=*/2);
+  const uint64_t initial_bytes = kCapacityBytes / 5;
+  for (const char* name : {"0", "1", "2", "3"}) add_guest(name, "host0", initial_bytes);
+  const auto get_store_id = [this](const std::string& name, const std::string& host) {
+    const proto::VolumeRecord record = get_record(name);
+    EXPECT_EQ(record.members_size(), kCopyCount);
+    return std::ranges::find(record.members(), host, &proto::Member::host)->store_id();
+  };
+  ASSERT_EQ(get_store_id("0", "host0"), get_store_id("2", "host0"));
+  for (const char* name : {"0", "2"}) {
+    change_volume(get_record(name).id(),
+                  [&](proto::VolumeRecord& record) { record.set_size_bytes(3 * initial_bytes); });
+  }
+  scheduler.run_for(120s);
+  for (const auto& [name, host] : hosts)
+    EXPECT_NE(get_store_id("0", name), get_store_id("2", name));
+  expect_no_change();
+}
+
 TEST_F(BalancerTest, LeavesAnImbalanceThatOneVolumeCauses) {
   add_hosts(6, kCapacityBytes);
   add_guest("db", "host0", 50 * kGiB);

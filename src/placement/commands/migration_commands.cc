@@ -155,7 +155,10 @@ void MigrationCommands::call_destination(OwnershipAction action, const proto::Vo
   if (action == kPrepareDestination) {
     if (record.attachment().has_vm()) *request.mutable_vm() = record.attachment().vm();
     const VolumeLayout layout = context_.make_layout(record);
-    if (const StoreView* store = choose_copy_store(layout, view, kAdmissionPercent)) {
+    const StoreView* store = choose_copy_store(layout, view, kAdmissionPercent);
+    // The destination would promote its listed member, whichever store the request names.
+    const MemberView* listed = layout.find_member_on(view);
+    if (store != nullptr && (listed == nullptr || view.find_store(*listed->entry) == store)) {
       request.set_adds_replica(true);
       request.set_store_id(store->id.value());
       done = reserve_until_done(context_.hosts, host, store->id, layout.get_copy_bytes(),

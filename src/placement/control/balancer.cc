@@ -31,8 +31,6 @@ double get_share(const HostView& host, uint64_t bytes) {
 
 double get_usage(const HostView* host) { return get_share(*host, host->get_bytes_after_copies()); }
 
-bool is_any_host(const HostView& /*host*/) { return true; }
-
 // Returns the current request rate of the store that would receive the volume's copy on `host`.
 uint64_t get_target_request_rate(const VolumeLayout& layout, const HostView& host) {
   const StoreView* store = choose_copy_store(layout, host, kAdmissionPercent);
@@ -46,6 +44,17 @@ bool needs_relief(const StoreView& store) {
 // True if `store` could not hold its copies, and `added_bytes`, once they are fully written.
 bool is_overcommitted(const HostView& host, const StoreView& store, uint64_t added_bytes = 0) {
   return host.get_allocation(store.id).provisioned_bytes + added_bytes > store.copy_limit_bytes;
+}
+
+// True if `target` with `added_bytes` is less overcommitted than `source`, a store of the same
+// host. A large copy may have to move before a small one can take its place.
+bool reduces_overcommit(const HostView& host, const StoreView& source, const StoreView& target,
+                        uint64_t added_bytes) {
+  const auto get_excess_bytes = [&](const StoreView& store) {
+    return static_cast<double>(host.get_allocation(store.id).provisioned_bytes) -
+           static_cast<double>(store.copy_limit_bytes);
+  };
+  return get_excess_bytes(target) + static_cast<double>(added_bytes) < get_excess_bytes(source);
 }
 
 // Returns the sizes of the volumes whose copy to `store` is requested, but not recorded yet.
@@ -183,12 +192,12 @@ bool Balancer::move_busy_copy(const HostView& source, const StoreView& store) {
     const VolumeLayout layout = context_.make_layout(*candidate.record);
     return start_move(candidate, is_cluster_overcommitted_, [&](const HostView& host) {
       const uint64_t rate = get_target_request_rate(layout, host) + candidate.request_rate;
-      return rate * 100 <= source_rate * kMaxTargetRatePercent;
+      return &host != &source && rate * 100 <= source_rate * kMaxTargetRatePercent;
     });
   });
 }
 
-// Moves the far copy with the fewest written bytes.
+// Moves the far copy with the fewest written bytes, or else a local one to another store.
 bool Balancer::reduce_provisioning(const HostView& source, const StoreView& store) {
   uint64_t kept_bytes = 0;
   std::vector<Candidate> candidates;
@@ -198,14 +207,17 @@ bool Balancer::reduce_provisioning(const HostView& source, const StoreView& stor
     if (member == nullptr || !member->is_kept_copy() || source.find_store(*member->entry) != &store)
       continue;
     kept_bytes += record->size_bytes();
-    if (!member->is_local) candidates.push_back(make_candidate(layout, *member));
+    candidates.push_back(make_candidate(layout, *member));
   }
   if (kept_bytes <= store.copy_limit_bytes) return false;
   std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
-    return std::tuple(candidate.has_sibling, candidate.copy_bytes, candidate.volume);
+    return std::tuple(candidate.is_local, candidate.has_sibling, candidate.copy_bytes,
+                      candidate.volume);
   });
-  return std::ranges::any_of(candidates, [this](const Candidate& candidate) {
-    return start_move(candidate, /*may_overcommit=*/false, is_any_host);
+  return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+    return start_move(candidate, /*may_overcommit=*/false, [&](const HostView& host) {
+      return !candidate.is_local || &host == &source;
+    });
   });
 }
 
@@ -231,12 +243,12 @@ bool Balancer::evict_copy(const HostView& source, const StoreView& store) {
   });
   return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
     const auto is_target = [&](const HostView& target) {
+      if (candidate.is_local && !stays_nearly_full && &target != &source) return false;
       return is_urgent || std::ranges::none_of(target.stores, [&](const StoreView& other) {
                return will_be_overfull(target, other, candidate.copy_bytes);
              });
     };
-    return candidate.store == &store && (!candidate.is_local || stays_nearly_full) &&
-           start_move(candidate, /*may_overcommit=*/true, is_target);
+    return candidate.store == &store && start_move(candidate, /*may_overcommit=*/true, is_target);
   });
 }
 
@@ -356,7 +368,7 @@ void Balancer::move_copy_from(const HostView& source) {
       const bool becomes_hot =
           busy_layout &&
           get_target_request_rate(*busy_layout, host) + candidate.request_rate > kHotRequestRate;
-      return !becomes_hot && (usage > max_usage_ || host_usage < min_usage_) &&
+      return &host != &source && !becomes_hot && (usage > max_usage_ || host_usage < min_usage_) &&
              host_usage + get_share(host, candidate.copy_bytes) <= max_usage_;
     };
     if (start_move(candidate, is_cluster_overcommitted_, improves_balance)) return;
@@ -403,7 +415,7 @@ bool Balancer::start_move(const Candidate& candidate, bool may_overcommit,
   const HostView& source = *layout.get_member(candidate.replica).host;
   for (const HostView* target : targets_) {
     // While volumes fill at different speeds, a host that is merely behind would fill first later.
-    if (context_.loop.get_time() < filling_end_time_ &&
+    if (target != &source && context_.loop.get_time() < filling_end_time_ &&
         get_share(*target, target->get_provisioned_bytes() + candidate.record->size_bytes()) >
             get_share(source, source.get_provisioned_bytes())) {
       continue;
@@ -413,10 +425,13 @@ bool Balancer::start_move(const Candidate& candidate, bool may_overcommit,
         !can_move_copy(layout, move)) {
       continue;
     }
-    const StoreView& store = *choose_copy_store(layout, *target, kAdmissionPercent);
+    const StoreView& store = *choose_copy_store(layout, *target, kAdmissionPercent, move.replica);
     const uint64_t added_bytes =
         candidate.record->size_bytes() + sum_requested_bytes(context_.catalog, *target, store.id);
-    if (!may_overcommit && is_overcommitted(*target, store, added_bytes)) continue;
+    if (!may_overcommit && is_overcommitted(*target, store, added_bytes) &&
+        !(target == &source && reduces_overcommit(source, *candidate.store, store, added_bytes))) {
+      continue;
+    }
     return reconciler_.start_move(candidate.volume, move);
   }
   return false;

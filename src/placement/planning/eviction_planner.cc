@@ -23,15 +23,12 @@ std::vector<Candidate> list_candidates(const VolumeLayout& layout, const SpaceRe
         (member != nullptr && (!member->is_spare() || member->is_dead))) {
       continue;
     }
-    const uint64_t added_bytes =
-        layout.get_copy_bytes() - (member != nullptr ? member->live_bytes : 0);
     for (const StoreView& store : host.stores) {
+      const bool has_spare = member != nullptr && host.find_store(*member->entry) == &store;
+      const uint64_t added_bytes = layout.get_copy_bytes() - (has_spare ? member->live_bytes : 0);
       const uint64_t limit_bytes =
           std::min(store.copy_limit_bytes, store.capacity_bytes * request.max_store_percent / 100);
-      if (!store.is_in_service() || added_bytes >= limit_bytes ||
-          (member != nullptr && host.find_store(*member->entry) != &store)) {
-        continue;
-      }
+      if (!store.is_in_service() || added_bytes >= limit_bytes) continue;
       const uint64_t max_bytes =
           std::min(limit_bytes - added_bytes, (store.capacity_bytes * kAdmissionPercent - 1) / 100);
       candidates.push_back(
@@ -70,7 +67,7 @@ std::optional<EvictionPlan> plan_moves_from(const Candidate& source,
     if (missing_bytes <= 0) break;
     for (const HostView* target : targets) {
       const BalanceMove move{member->id, target};
-      const StoreView* store = choose_copy_store(*layout, *target, kAdmissionPercent);
+      const StoreView* store = choose_copy_store(*layout, *target, kAdmissionPercent, member->id);
       if (store == nullptr || !can_move_copy(*layout, move)) continue;
       const uint64_t total_bytes = planned_bytes[store] + layout->get_copy_bytes();
       if (!target->admits_bytes(*store, total_bytes, kAdmissionPercent)) continue;

@@ -12,8 +12,17 @@ namespace {
 
 // An owner that cannot reach its peers would otherwise receive a member on every host.
 constexpr int kMaxReachableMembers = 8;
-// One entry stays free for a migration's destination.
 constexpr int kMaxPlannedMembers = metadata::kMaxMembers - 1;
+// The other entries are reserved for repairs.
+constexpr int kMaxMembersWithoutRepair = kMaxPlannedMembers - kCopyCount;
+
+bool is_repair(const VolumeLayout& layout) {
+  return layout.count_hosts(&MemberView::is_live_copy) < kCopyCount;
+}
+
+int get_member_limit(const VolumeLayout& layout) {
+  return is_repair(layout) ? kMaxPlannedMembers : kMaxMembersWithoutRepair;
+}
 
 bool accepts_copy(const VolumeLayout& layout, const HostView& host) {
   return host.is_in_service() && !layout.get_history().overflowed_hosts.contains(host.name) &&
@@ -23,9 +32,14 @@ bool accepts_copy(const VolumeLayout& layout, const HostView& host) {
 const StoreView* choose_new_member_store(const VolumeLayout& layout, const HostView& host,
                                          uint64_t max_percent) {
   const uint64_t copy_bytes = layout.get_copy_bytes();
+  std::vector<StoreId> used_stores;
+  for (const MemberView& member : layout.get_members()) {
+    if (member.host == &host) used_stores.emplace_back(member.entry->store_id());
+  }
   const StoreView* store =
       host.find_reusing_store(VolumeId(layout.get_record().id()), copy_bytes, max_percent);
-  return store != nullptr ? store : host.choose_store(copy_bytes, max_percent);
+  if (store != nullptr && std::ranges::count(used_stores, store->id) == 0) return store;
+  return host.choose_store(copy_bytes, max_percent, used_stores);
 }
 
 bool is_ready_for_move(const VolumeLayout& layout) {
@@ -49,7 +63,7 @@ class Planner {
         hosts_(hosts),
         admission_(admission),
         zone_goal_(layout.get_zone_goal()),
-        is_repair_(layout.count_members(&MemberView::is_live_copy) < kCopyCount),
+        is_repair_(is_repair(layout)),
         max_percent_(std::ssize(layout.collect_domains(&MemberView::is_live_copy)) < kCopyCount
                          ? kRepairAdmissionPercent
                          : kAdmissionPercent) {}
@@ -73,7 +87,6 @@ class Planner {
       }
     }
     if (!plan_.has_step()) plan_removal();
-    if (!plan_.has_step() && plan_.needs_space) plan_spare_eviction();
     if (!plan_.has_step() && !plan_.copy) plan_partial_removal();
     return std::move(plan_);
   }
@@ -84,7 +97,7 @@ class Planner {
     DomainSet domains = layout_.collect_domains(&MemberView::is_writable);
     const DomainSet partitioned_domains = layout_.collect_domains(&MemberView::is_partitioned);
     domains.insert(partitioned_domains.begin(), partitioned_domains.end());
-    for (int count = layout_.count_members(&MemberView::is_writable);
+    for (int count = layout_.count_hosts(&MemberView::is_writable);
          count < kCopyCount && has_room(); ++count) {
       const HostView* host = partitioned_domains.empty() ? nullptr : find_connected_host();
       if (host == nullptr) host = find_extra_spare_host(domains);
@@ -203,7 +216,6 @@ class Planner {
   }
 
   void plan_copy() {
-    if (!has_room()) return;
     const HostView* guest_host = find_locality_target();
     if (guest_host == nullptr && layout_.count_members(&MemberView::is_kept_copy) == kCopyCount) {
       return;
@@ -240,7 +252,7 @@ class Planner {
   }
 
   void start_copy(const HostView& target, ReplicaId replaced_replica) {
-    const StoreId store = choose_copy_store(layout_, target, max_percent_)->id;
+    const StoreId store = choose_copy_store(layout_, target, max_percent_, replaced_replica)->id;
     plan_.copy->reservation.store = store;
     plan_.is_copy_admitted = true;
     plan_.additions.push_back({&target, store, proto::ROLE_INCOMING, replaced_replica});
@@ -344,6 +356,8 @@ class Planner {
       const MemberView* member = layout_.find_member_on(host);
       return member == nullptr || member->is_spare();
     });
+    if (full_host != nullptr && std::ssize(members_) >= get_member_limit(layout_))
+      return fmt::format("no new copy: the volume has {} members", members_.size());
     const char* condition = is_repair_ ? "without a copy" : "in an unused domain";
     if (full_host == nullptr) {
       return fmt::format("no eligible host for a new copy: none {} is in service", condition);
@@ -460,7 +474,7 @@ class Planner {
       return &member != &removed && (member.is_complete || (frees_space && is_current)) &&
              (member.is_kept || !member.is_destination);
     };
-    if (layout_.count_members(is_remaining) < kCopyCount) return false;
+    if (layout_.count_hosts(is_remaining) < kCopyCount) return false;
     // `removed` may have the only copy of a write outside their domain or zone.
     const HostList kept_hosts = layout_.collect_hosts(
         [](const MemberView& member) { return member.is_kept && member.is_full(); });
@@ -507,20 +521,6 @@ class Planner {
     plan_.counts_partial_copies = true;
   }
 
-  // A spare is promoted in its own store. If that is too full while another store of its host is
-  // not, the spare makes way for the copy.
-  void plan_spare_eviction() {
-    const bool lacks_copy = layout_.count_members(&MemberView::is_kept_copy) < kCopyCount;
-    for (const MemberView& member : members_) {
-      const HostView& host = *member.host;
-      if (member.is_kept_spare() && (member.is_local || lacks_copy) && !can_receive_copy(host) &&
-          accepts_copy(layout_, host) && host.choose_store(layout_.get_copy_bytes()) != nullptr &&
-          can_remove(member) && !layout_.is_needed_for_maintenance(member)) {
-        plan_.removal = member.id;
-      }
-    }
-  }
-
   void plan_move(const BalanceMove& move) {
     Copy copy{
         proto::COPY_PURPOSE_BALANCE,
@@ -534,7 +534,7 @@ class Planner {
 
   bool has_room() const {
     const auto added_count = std::ssize(plan_.additions);
-    return std::ssize(members_) + added_count < kMaxPlannedMembers &&
+    return std::ssize(members_) + added_count < kMaxMembersWithoutRepair &&
            layout_.count_members(&MemberView::is_reachable) + added_count < kMaxReachableMembers;
   }
 
@@ -557,15 +557,21 @@ class Planner {
 }  // namespace
 
 const StoreView* choose_copy_store(const VolumeLayout& layout, const HostView& host,
-                                   uint64_t max_percent) {
+                                   uint64_t max_percent, ReplicaId replaced) {
   if (!accepts_copy(layout, host)) return nullptr;
-  const MemberView* member = layout.find_member_on(host);
-  if (member == nullptr) return choose_new_member_store(layout, host, max_percent);
-  if (!member->is_spare() || member->is_dead) return nullptr;
-  const StoreView* store = host.find_store(*member->entry);
-  return host.admits_copy(*store, layout.get_copy_bytes(), member->live_bytes, max_percent)
-             ? store
-             : nullptr;
+  const StoreView* spare_store = nullptr;
+  for (const MemberView& member : layout.get_members()) {
+    if (member.host != &host || member.is_lost || member.id == replaced) continue;
+    if (member.is_live_copy() || (member.is_dead && !member.lacks_space())) return nullptr;
+    const StoreView* store = host.find_store(*member.entry);
+    if (!member.is_dead &&
+        host.admits_copy(*store, layout.get_copy_bytes(), member.live_bytes, max_percent)) {
+      spare_store = store;
+    }
+  }
+  if (spare_store != nullptr || std::ssize(layout.get_members()) >= get_member_limit(layout))
+    return spare_store;
+  return choose_new_member_store(layout, host, max_percent);
 }
 
 Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,
@@ -577,6 +583,7 @@ bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move) {
   const auto permits_move = [&](const MemberView& member) {
     if (member.id != move.replica)
       return member.is_spare() || member.host->domain != move.target->domain;
+    if (member.host == move.target) return member.is_full();
     const StoreView& store = *member.host->find_store(*member.entry);
     const bool keeps_zone_goal =
         layout.get_zone_cost(*move.target, member) <= layout.get_zone_cost(*member.host, member);
@@ -584,7 +591,7 @@ bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move) {
   };
   return is_ready_for_move(layout) && std::ranges::all_of(layout.get_members(), permits_move) &&
          std::ranges::count(layout.get_members(), move.replica, &MemberView::id) == 1 &&
-         choose_copy_store(layout, *move.target, kAdmissionPercent) != nullptr;
+         choose_copy_store(layout, *move.target, kAdmissionPercent, move.replica) != nullptr;
 }
 
 proto::Member make_member(const Addition& addition, ReplicaId replica) {

@@ -4,6 +4,9 @@
 // spares, in further domains if possible, all in the zones of its ZoneGoal. Members are added first
 // and removed last. With unchanged hosts, applying the steps reaches a record for which there is no
 // step.
+//
+// A removal needs three complete copies, so no step of a repair may depend on one: a repair uses
+// any store without a member, and entries of the member list that no other step may take.
 #pragma once
 
 #include <optional>
@@ -25,6 +28,7 @@ struct Addition {
 };
 
 // The balancer's proposal to move a far copy, or a local one from a store that is nearly full.
+// If `target` is the copy's own host, any copy can move, to another of its stores.
 struct BalanceMove {
   ReplicaId replica;
   const HostView* target = nullptr;
@@ -66,8 +70,9 @@ Plan plan_members(const VolumeLayout& layout, const HostTable& hosts,
                   const CopyAdmission& admission, const std::optional<BalanceMove>& move = {});
 
 // Returns the store of `host` that would receive a new copy, or null if the host cannot take one.
+// That is the store of a spare, if it admits the copy. The copy `replaced` may be on `host`.
 const StoreView* choose_copy_store(const VolumeLayout& layout, const HostView& host,
-                                   uint64_t max_percent);
+                                   uint64_t max_percent, ReplicaId replaced = {});
 
 // True if the volume is at its goal, and would be at it again with the copy on the move's target.
 bool can_move_copy(const VolumeLayout& layout, const BalanceMove& move);

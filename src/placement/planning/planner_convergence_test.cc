@@ -183,7 +183,7 @@ class ConvergenceModel {
       EXPECT_TRUE(role == proto::ROLE_SPARE ? host->is_healthy() : host->is_in_service());
       auto& members = *record_.mutable_members();
       const auto existing = std::ranges::find_if(members, [&](const proto::Member& member) {
-        return member.host() == host->name && !host->has_lost(member);
+        return member.host() == host->name && StoreId(member.store_id()) == addition.store;
       });
       if (existing == members.end()) {
         *members.Add() = make_member(addition, ReplicaId(random_.draw_bits()));

@@ -35,9 +35,10 @@ void add_host(HostTable& hosts, const std::string& description, uint64_t live_by
         .missing_since = has(":missing") ? std::optional(Instant()) : std::nullopt,
         .is_absent = has(":missing-long"),
         .capacity_bytes = 100 * kGiB,
-        .live_bytes = has(":full")    ? 80 * kGiB
-                      : has(":tight") ? 75 * kGiB
-                                      : live_bytes,
+        .live_bytes = has(":full") || has(":high") ? 80 * kGiB
+                      : has(":tight")              ? 75 * kGiB
+                                                   : live_bytes,
+        .is_nearly_full = has(":full"),
     });
     if (has(":two-stores")) host.stores.push_back({.id = StoreId(2), .capacity_bytes = 100 * kGiB});
   });
@@ -254,8 +255,13 @@ const std::vector<Scenario> kScenarios = {
 
     {"ReusesHostWithAnotherStore", "A B C:failed:two-stores", "A B C", "", "+C"},
     {"KeepsMemberOnHealthyStoreOfThatHost", "A B C:failed:two-stores D", "A B C:new-store D?", "A", ""},
-    {"SpareOnFullStoreMakesWayForLocalCopy", "A B C D:full:two-stores", "A B C D?", "D", "-D"},
-    {"SpareOnFullStoreMakesWayForDrain", "A B C:draining D:full:two-stores", "A B C D?", "A", "-D"},
+    {"LocalCopyUsesAnotherStoreThanTheSpare", "A B C D:full:two-stores", "A B C D?", "D", "+D"},
+    {"DrainUsesAnotherStoreThanTheSpare", "A B C:draining D:full:two-stores", "A B C D?", "A", "+D"},
+    {"RepairUsesAnotherStoreThanTheSpare", "A B C:absent D:full:two-stores", "A B C D?", "A", "+D"},
+    {"RepairUsesAnotherStoreThanAnUnwritableCopy", "A B C:full:two-stores", "A B C:unwritable", "A", "+C"},
+    {"RemovesTheSpareBesideANewCopy", "A B C D:full:two-stores", "A B C D? D+:new-store", "D", "-D"},
+    {"RepairPromotesOneOfSixSpares", "A B C:absent D E F G H I", "A B C D? E? F? G? H? I?", "A", "+D"},
+    {"ShortStallOnAStoreAtTheAdmissionLimitRemovesNoCopy", "A:high B C:draining D E F", "A:partitioned:behind B C D E? F?", "A", "", "", "three other copies"},
     {"SpareOnFullStoreStaysOtherwise", "A B C D:full:two-stores E:full", "A B C D?", "E", ""},
     {"WaitsForMissingStore", "A B C:missing D", "A B C D?", "A", ""},
     {"ReplacesStoreThatStaysMissing", "A B C:missing-long D", "A B C D?", "A", "+D"},
@@ -352,6 +358,14 @@ TEST(PlannerTest, MovesOnlyAFarCopyAndKeepsThreeDomains) {
   EXPECT_EQ(move_copy(2, "F"), "");
   EXPECT_EQ(move_copy(2, "D"), "+D");
   EXPECT_EQ(move_copy(1, "E"), "");
+}
+
+TEST(PlannerTest, MovesALocalCopyToAnotherStoreOfItsHost) {
+  const Inputs inputs({.hosts = "A:two-stores B C", .members = "A B C", .guest = "A"});
+  const Plan plan = inputs.make_plan(BalanceMove{ReplicaId(1), &inputs.hosts.get_host("A")});
+  ASSERT_EQ(describe_step(inputs.record, plan), "+A");
+  EXPECT_EQ(plan.additions[0].store, StoreId(2));
+  EXPECT_FALSE(inputs.make_plan(BalanceMove{ReplicaId(2), &inputs.hosts.get_host("B")}).has_step());
 }
 
 TEST(PlannerTest, ProposesTheOtherIncompleteCopyAfterARefusal) {

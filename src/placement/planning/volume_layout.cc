@@ -38,7 +38,7 @@ std::string MemberView::describe_outage(const proto::VolumeRecord& record) const
 
 bool MemberView::lacks_space() const {
   const StoreView& store = *host->find_store(*entry);
-  return store.is_nearly_full || !host->admits_bytes(store, 0, kAdmissionPercent);
+  return store.is_nearly_full || store.is_copy_blocked || store.is_file_system_full;
 }
 
 VolumeLayout::VolumeLayout(const proto::VolumeRecord& record, const HostTable& hosts,
@@ -107,7 +107,7 @@ void VolumeLayout::mark_replaced_members() {
 // domains differ, and two spares. The destination of a prepared migration comes last, so that it
 // displaces nothing before the switchover. A local copy is replaced only if its store lacks space.
 void VolumeLayout::select_kept_members() {
-  const bool has_three_copies = count_members([](const MemberView& member) {
+  const bool has_three_copies = count_hosts([](const MemberView& member) {
                                   return member.is_complete && !member.is_destination;
                                 }) >= kCopyCount;
   const HostList copy_hosts = collect_hosts([](const MemberView& member) {
@@ -195,8 +195,8 @@ const MemberView* VolumeLayout::find_member_on(const HostView& host) const {
 // A poll of a paused host times out sooner than the owner's connection to it does.
 bool VolumeLayout::is_stalled() const {
   return (report_ != nullptr && report_->is_stalled()) ||
-         (count_members(&MemberView::is_accepting) >= kCopyCount &&
-          count_members(&MemberView::is_writable) < kCopyCount);
+         (count_hosts(&MemberView::is_accepting) >= kCopyCount &&
+          count_hosts(&MemberView::is_writable) < kCopyCount);
 }
 
 std::string VolumeLayout::describe_stall() const {
@@ -242,7 +242,7 @@ std::string VolumeLayout::describe_stall() const {
 int VolumeLayout::count_maintenance_deficit(bool counts_draining, const MemberView* removed) const {
   bool has_maintenance = false;
   bool has_request = false;
-  int online_count = 0;
+  std::set<const HostView*> online_hosts;
   for (const MemberView& member : members_) {
     if (&member == removed || member.is_dead) continue;
     has_maintenance |= member.host->maintenance != proto::MAINTENANCE_STATE_NONE;
@@ -251,8 +251,9 @@ int VolumeLayout::count_maintenance_deficit(bool counts_draining, const MemberVi
     const StoreView& store = *member.host->find_store(*member.entry);
     if (store.is_file_system_full || (!member.is_accepting && store.is_copy_blocked)) continue;
     has_request |= member.host->maintenance == proto::MAINTENANCE_STATE_REQUESTED;
-    ++online_count;
+    online_hosts.insert(member.host);
   }
+  const int online_count = static_cast<int>(online_hosts.size());
   return has_maintenance ? std::max(kCopyCount + (has_request ? 1 : 0) - online_count, 0) : 0;
 }
 
@@ -297,12 +298,12 @@ std::vector<const HostView*> VolumeLayout::list_copy_sources() const {
 }
 
 proto::CopyPurpose VolumeLayout::get_repair_purpose() const {
-  return count_members(&MemberView::is_online_full) <= 1 ? proto::COPY_PURPOSE_URGENT_REPAIR
-                                                         : proto::COPY_PURPOSE_REPAIR;
+  return count_hosts(&MemberView::is_online_full) <= 1 ? proto::COPY_PURPOSE_URGENT_REPAIR
+                                                       : proto::COPY_PURPOSE_REPAIR;
 }
 
 proto::CopyPurpose VolumeLayout::get_copy_purpose(const MemberView& incoming) const {
-  if (count_members(&MemberView::is_live_full) < kCopyCount) return get_repair_purpose();
+  if (count_hosts(&MemberView::is_live_full) < kCopyCount) return get_repair_purpose();
   if (incoming.is_local || incoming.is_destination) return proto::COPY_PURPOSE_LOCALITY;
   const ReplicaId replaced_id(incoming.entry->replaced_replica_id());
   if (replaced_id == ReplicaId()) return proto::COPY_PURPOSE_DRAIN;

@@ -75,7 +75,8 @@ struct MemberView {
   bool is_auxiliary() const { return !is_full() || is_destination; }
   // The placement service reaches it, but the owner does not.
   bool is_partitioned() const { return is_reachable && !is_writable && !lacks_space(); }
-  bool lacks_space() const;  // Requires `is_reachable`.
+  // Its store refuses writes, or is about to. Requires that the host has not lost the store.
+  bool lacks_space() const;
   // Returns why a member is not reachable or not accepting, as in "is down".
   std::string describe_outage(const proto::VolumeRecord& record) const;
 };

@@ -277,9 +277,12 @@ const StoreView* HostView::find_reusing_store(VolumeId volume, uint64_t copy_byt
   return is_admitted ? &*store : nullptr;
 }
 
-const StoreView* HostView::choose_store(uint64_t added_bytes, uint64_t max_percent) const {
-  return find_least_loaded_store(
-      *this, [&](const StoreView& store) { return admits_bytes(store, added_bytes, max_percent); });
+const StoreView* HostView::choose_store(uint64_t added_bytes, uint64_t max_percent,
+                                        const std::vector<StoreId>& excluded_stores) const {
+  return find_least_loaded_store(*this, [&](const StoreView& store) {
+    return std::ranges::count(excluded_stores, store.id) == 0 &&
+           admits_bytes(store, added_bytes, max_percent);
+  });
 }
 
 const StoreView* HostView::choose_emergency_store() const {

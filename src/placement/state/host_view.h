@@ -181,8 +181,8 @@ struct HostView {
   const StoreView* find_reusing_store(VolumeId volume, uint64_t copy_bytes,
                                       uint64_t max_percent) const;
   // Returns the least loaded store that admits `added_bytes`, or null.
-  const StoreView* choose_store(uint64_t added_bytes,
-                                uint64_t max_percent = kAdmissionPercent) const;
+  const StoreView* choose_store(uint64_t added_bytes, uint64_t max_percent = kAdmissionPercent,
+                                const std::vector<StoreId>& excluded_stores = {}) const;
   // Returns the least loaded store in service that has space beyond the margin which it keeps for
   // its full members, or null.
   const StoreView* choose_emergency_store() const;
