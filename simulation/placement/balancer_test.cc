@@ -250,14 +250,18 @@ TEST_F(BalancerTest, CopiesMoveBetweenTheStoresOfAHost) {
     EXPECT_EQ(record.members_size(), kCopyCount);
     return std::ranges::find(record.members(), host, &proto::Member::host)->store_id();
   };
-  ASSERT_EQ(get_store_id("0", "host0"), get_store_id("2", "host0"));
-  for (const char* name : {"0", "2"}) {
+  const char* neighbor = "1";
+  for (const char* name : {"2", "3"}) {
+    if (get_store_id(name, "host0") == get_store_id("0", "host0")) neighbor = name;
+  }
+  ASSERT_EQ(get_store_id("0", "host0"), get_store_id(neighbor, "host0"));
+  for (const char* name : {"0", neighbor}) {
     change_volume(get_record(name).id(),
                   [&](proto::VolumeRecord& record) { record.set_size_bytes(3 * initial_bytes); });
   }
   scheduler.run_for(120s);
   for (const auto& [name, host] : hosts)
-    EXPECT_NE(get_store_id("0", name), get_store_id("2", name));
+    EXPECT_NE(get_store_id("0", name), get_store_id(neighbor, name));
   expect_no_change();
 }
 

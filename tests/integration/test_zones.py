@@ -49,3 +49,55 @@ def test_spread_volume_survives_the_loss_of_a_zone(cluster):
     handle = connect_nbd(cluster.run("volume attach db --host host2 --force")["nbd_uri"])
     handle.pwrite(data, len(data))
     assert handle.pread(2 * len(data), 0) == 2 * data
+
+
+def create_image(cluster, data):
+    cluster.run("volume create image --size 1MiB --host host0")
+    connect_nbd(cluster.run("volume attach image --host host0")["nbd_uri"]).pwrite(data, 0)
+    cluster.run("snapshot create image@v1")
+    cluster.run("volume detach image --force")
+
+
+def get_summary(cluster, name):
+    return next(entry for entry in cluster.run("volume list")["volumes"] if entry["name"] == name)
+
+
+@pytest.mark.cluster(nodes=9, zones=3)
+def test_clone_survives_the_loss_of_the_zone_of_its_image(cluster):
+    data = bytes(range(256)) * 16
+    create_image(cluster, data)
+    cluster.run("copies pause")
+    cluster.run("volume clone image@v1 vm --host host1 --zones spread")
+    wait_until(lambda: any("image@v1 has all copies in one zone" in condition["message"]
+                           for condition in cluster.run("status")["conditions"]))
+    cluster.run("copies resume")
+    wait_until(lambda: cluster.run("status")["health"] == "ok")
+    cluster.kill("host0", "host1", "host2")
+    assert connect_nbd(cluster.run("volume attach vm --host host3")["nbd_uri"]).pread(
+        len(data), 0) == data
+
+
+@pytest.mark.cluster(nodes=10, zones=2)
+def test_clone_shows_the_copies_of_its_weakest_layer(cluster):
+    create_image(cluster, bytes(range(256)) * 16)
+    cluster.run("volume clone image@v1 vm --host host9")
+    wait_until(lambda: count_members(cluster, "image")["zone1", "full"] == 1
+               and count_members(cluster, "image").total() == 5)
+    hosts = set(get_summary(cluster, "image")["replica_hosts"]) & {f"host{i}" for i in range(5)}
+    cluster.kill(*hosts)
+    wait_until(lambda: get_summary(cluster, "vm")["online_copies"] == 1)
+    assert any("image@v1 has 1 of 3 copies online" in condition["message"]
+               for condition in cluster.run("status")["conditions"])
+    wait_until(lambda: cluster.run("volume show vm")["min_durable_copies"] == 1)
+
+
+@pytest.mark.cluster(nodes=6, zones=2, replacement_delay=3)
+def test_spread_volume_writes_in_one_zone_once_the_other_is_replaced(cluster):
+    cluster.run("volume create db --size 1MiB --host host0 --zones spread")
+    handle = connect_nbd(cluster.run("volume attach db --host host0")["nbd_uri"])
+    handle.pwrite(bytes(4096), 0)
+    assert count_members(cluster, "db")["zone0", "spare"] == 1
+    cluster.kill("host3", "host4", "host5")
+    handle.pwrite(b"x" * 4096, 0)
+    assert count_members(cluster, "db") == {("zone0", "full"): 3}
+    assert cluster.run("status")["health"] != "ok"

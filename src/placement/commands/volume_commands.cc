@@ -338,7 +338,7 @@ void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, Statu
     status.set_wait_reason(status.wait_reason() + separator + reason);
     done(std::move(status));
   };
-  inspect_volume(context_, request.name(), on_success(std::move(done), add_wait_reason));
+  inspect_layers(context_, request.name(), on_success(std::move(done), add_wait_reason));
 }
 
 void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "metadata/clones.h"
 #include "placement/commands/attachment_commands.h"
 #include "placement/health/volume_diagnosis.h"
 #include "placement/health/volume_health.h"
@@ -31,8 +32,10 @@ bool have_same_members(const proto::VolumeRecord& left, const proto::VolumeRecor
 // 3. so the other members, asked last, report whatever the spares no longer had.
 class Inspection : public std::enable_shared_from_this<Inspection> {
  public:
-  Inspection(Context context, std::string name, ResultCallback<proto::VolumeStatus> done)
-      : context_(context), name_(std::move(name)), done_(std::move(done)) {}
+  // With `snapshot`, the figures describe the writes up to that sequence.
+  Inspection(Context context, std::string name, std::optional<Sequence> snapshot,
+             ResultCallback<proto::VolumeStatus> done)
+      : context_(context), name_(std::move(name)), snapshot_(snapshot), done_(std::move(done)) {}
 
   // The read at the end confirms a cached record, which saves one at the start.
   void start() {
@@ -85,7 +88,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   }
 
   void inspect_spares() {
-    commit_point_ = find_commit_point(record_, inspections_);
+    commit_point_ = snapshot_.value_or(find_commit_point(record_, inspections_));
     inspect_again(true, [self = shared_from_this()] {
       self->inspect_again(false, [self] { self->finish_if_unchanged(); });
     });
@@ -151,7 +154,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   void call_owner(const rpc::Method<Request, Response>& method, const Request& request,
                   Response& response, Callback<void()> done) {
     const std::string& owner = record_.attachment().host();
-    if (!has_guest(record_) || !context_.hosts.get_host(owner).is_up) return done();
+    if (snapshot_ || !has_guest(record_) || !context_.hosts.get_host(owner).is_up) return done();
     context_.monitor.call_host(owner, method, request, kOwnerTimeout,
                                [&response, done = std::move(done)](auto result) mutable {
                                  response = std::move(result).value_or(Response());
@@ -168,7 +171,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     const bool is_unchanged = have_same_members(record_, volume->record);
     record_ = std::move(volume->record);
     if (!is_unchanged && attempt_count_ < kMaxAttempts) return inspect_members();
-    auto status = compute_volume_status(record_, inspections_, commit_point_);
+    auto status =
+        compute_volume_status(record_, inspections_, commit_point_, snapshot_.has_value());
     if (!status.ok()) return done_(status.status());
     for (proto::SnapshotStatus& snapshot : *status->mutable_snapshots())
       snapshot.set_clone_count(context_.catalog.count_clones(snapshot.id()));
@@ -280,6 +284,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
   Context context_;
   std::string name_;
+  std::optional<Sequence> snapshot_;
   ResultCallback<proto::VolumeStatus> done_;
   proto::VolumeRecord record_;
   std::optional<Revision> cached_revision_;  // Set while `record_` is from the cache.
@@ -292,11 +297,67 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   int silent_attempt_count_ = 0;
 };
 
+// An ancestor without a record has no copy.
+void inspect_ancestor(Context context, const proto::Ancestor& ancestor,
+                      ResultCallback<proto::VolumeStatus> done) {
+  if (const VersionedVolume* volume = context.catalog.find_volume(VolumeId(ancestor.volume_id()))) {
+    return std::make_shared<Inspection>(context, volume->record.name(),
+                                        Sequence(ancestor.sequence()), std::move(done))
+        ->start();
+  }
+  proto::VolumeStatus status;
+  status.set_min_durable_copies(0);
+  done(std::move(status));
+}
+
+void merge_ancestor_status(const std::string& name,
+                           const absl::StatusOr<proto::VolumeStatus>& ancestor,
+                           proto::VolumeStatus& status) {
+  const bool is_known = ancestor.ok() && ancestor->has_min_durable_copies();
+  if (is_known && ancestor->min_durable_copies() >= status.min_durable_copies()) return;
+  if (is_known) {
+    status.set_min_durable_copies(ancestor->min_durable_copies());
+    if (ancestor->min_durable_copies() != 0) return;
+  } else {
+    status.clear_min_durable_copies();
+  }
+  if (status.wait_reason().empty()) {
+    status.set_wait_reason(
+        fmt::format("its ancestor {} has {}", name,
+                    is_known ? "no online copy" : "a copy that does not answer"));
+  }
+}
+
 }  // namespace
 
 void inspect_volume(Context context, const std::string& name,
                     ResultCallback<proto::VolumeStatus> done) {
-  std::make_shared<Inspection>(context, name, std::move(done))->start();
+  std::make_shared<Inspection>(context, name, std::nullopt, std::move(done))->start();
+}
+
+void inspect_layers(Context context, const std::string& name,
+                    ResultCallback<proto::VolumeStatus> done) {
+  struct Layers {
+    proto::VolumeStatus status;
+    metadata::Ancestors ancestors;
+  };
+  auto add_ancestors = [context](proto::VolumeStatus status,
+                                 ResultCallback<proto::VolumeStatus> done) {
+    const VersionedVolume* volume = context.catalog.find_volume(VolumeId(status.volume_id()));
+    if (volume == nullptr) return done(std::move(status));
+    const auto layers = std::make_shared<Layers>(
+        Layers{std::move(status), metadata::get_ancestors(volume->record)});
+    const auto add_ancestor = [=](const proto::Ancestor& ancestor, const auto& finish) {
+      inspect_ancestor(context, ancestor, [layers, name = ancestor.name(), finish](auto result) {
+        merge_ancestor_status(name, result, layers->status);
+        finish();
+      });
+    };
+    run_in_parallel(layers->ancestors, add_ancestor, [layers, done = std::move(done)]() mutable {
+      done(std::move(layers->status));
+    });
+  };
+  inspect_volume(context, name, on_success(std::move(done), add_ancestors));
 }
 
 }  // namespace remora::placement

@@ -10,5 +10,8 @@ namespace remora::placement {
 // an undercount. The status describes the record as of a linearizable read during the call.
 void inspect_volume(Context context, const std::string& name,
                     ResultCallback<proto::VolumeStatus> done);
+// The same, but a clone's `min_durable_copies` includes the blocks that it inherits.
+void inspect_layers(Context context, const std::string& name,
+                    ResultCallback<proto::VolumeStatus> done);
 
 }  // namespace remora::placement

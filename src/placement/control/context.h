@@ -35,7 +35,9 @@ struct Context {
   }
 
   VolumeLayout make_layout(const proto::VolumeRecord& record) const {
-    return {record, hosts, find_owner_report(record)};
+    MemberHistory history;
+    history.clones = catalog.find_clones(VolumeId(record.id()));
+    return {record, hosts, find_owner_report(record), std::move(history)};
   }
 
   // Identifiers are never zero.

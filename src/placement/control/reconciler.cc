@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "metadata/clones.h"
+
 namespace remora::placement {
 namespace {
 
@@ -166,6 +168,7 @@ void Reconciler::postpone_batch() {
     remove_condition(volume, entry);
     entry.controller.update_condition(current->record);
     add_condition(volume, entry);
+    request_related_runs(current->record, entry);
     postponed_volumes_.insert(volume);
   }
   finish_round();
@@ -183,6 +186,19 @@ void Reconciler::remove_condition(VolumeId volume, const Entry& entry) {
   const VolumeCondition& condition = entry.controller.get_condition();
   if (condition.type != nullptr) volumes_by_condition_[condition.type].erase(volume);
   attached_volume_count_ -= condition.has_guest ? 1 : 0;
+}
+
+// An ancestor's zones depend on its clones, and their conditions on its copies.
+void Reconciler::request_related_runs(const proto::VolumeRecord& record, Entry& entry) {
+  if (context_.hosts.has_zones() && metadata::find_required_parent(record) != nullptr) {
+    for (const proto::Ancestor& ancestor : record.lineage().ancestors())
+      request_run(VolumeId(ancestor.volume_id()));
+  }
+  const CloneSet* clones = context_.catalog.find_clones(VolumeId(record.id()));
+  if (clones == nullptr) return entry.inherited_health.reset();
+  const LayerHealth health = assess_layer(context_, context_.make_layout(record));
+  if (std::exchange(entry.inherited_health, health) == health) return;
+  for (const VolumeId clone : clones->ids) request_run(clone);
 }
 
 // The volumes that wait for the pacer come first, so that no other takes their slot.
@@ -210,6 +226,7 @@ void Reconciler::run_volume(VolumeId volume, bool may_start_copy) {
     if (plan.needs_host) volumes_needing_host_.insert(volume);
     if (plan.space_request) space_requests_.emplace(volume, *plan.space_request);
     add_condition(volume, entry);
+    request_related_runs(current->record, entry);
     needs_admission_ |= plan.is_copy_admitted && !may_start_copy;
   } else {
     entries_.erase(volume.value());

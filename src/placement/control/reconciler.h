@@ -79,6 +79,7 @@ class Reconciler {
     VolumeController controller;
     std::optional<QueueKey> queue_key;
     bool has_run = false;
+    std::optional<LayerHealth> inherited_health;  // As its clones last saw it.
   };
 
   Entry& get_entry(VolumeId volume);
@@ -92,6 +93,7 @@ class Reconciler {
   // These two update the indexes and counts of the conditions.
   void add_condition(VolumeId volume, Entry& entry);
   void remove_condition(VolumeId volume, const Entry& entry);
+  void request_related_runs(const proto::VolumeRecord& record, Entry& entry);
   std::optional<VolumeId> take_runnable_volume();
   void run_volume(VolumeId volume, bool may_start_copy);
   void admit_copies();

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include "metadata/clones.h"
 #include "metadata/unproven_records.h"
 
 namespace remora::placement {
@@ -14,6 +15,44 @@ bool has_unidentified_incomplete_copy(const VolumeLayout& layout) {
          std::ranges::all_of(layout.get_members(), [](const MemberView& member) {
            return member.is_spare() || member.is_online_full();
          });
+}
+
+bool is_unverified_copy(const VolumeLayout& layout, const MemberView& member) {
+  return member.is_online_full() && layout.get_history().unverified_members.contains(member.id);
+}
+
+bool is_current_copy(Context context, const VolumeLayout& layout, const MemberView& member) {
+  const proto::VolumeRecord& record = layout.get_record();
+  return member.is_online_full() && !is_replica_suspect(context, record, *member.entry) &&
+         !(is_unverified_copy(layout, member) && context.find_owner_report(record) != nullptr);
+}
+
+bool lacks_second_zone(const HostTable& hosts, const VolumeLayout& layout) {
+  if (!layout.get_zone_goal().is_spread()) return false;
+  const HostList copy_hosts = layout.collect_hosts(&MemberView::is_live_full);
+  const auto is_in_other_zone = [&](const HostView* host) {
+    return !host->domain.empty() && host->zone != copy_hosts.front()->zone;
+  };
+  return !copy_hosts.empty() && std::ranges::none_of(copy_hosts, is_in_other_zone) &&
+         std::ranges::any_of(hosts.get_hosts(),
+                             [&](const auto& entry) { return is_in_other_zone(&entry.second); });
+}
+
+// An ancestor without a record has no copy.
+LayerHealth assess_ancestor(Context context, const proto::Ancestor& ancestor) {
+  const VersionedVolume* volume = context.catalog.find_volume(VolumeId(ancestor.volume_id()));
+  return volume != nullptr ? assess_layer(context, context.make_layout(volume->record))
+                           : LayerHealth();
+}
+
+// Returns an empty string if the ancestor's copies meet their goal.
+std::string describe_ancestor_risk(Context context, const proto::Ancestor& ancestor) {
+  const LayerHealth health = assess_ancestor(context, ancestor);
+  const std::string prefix = "its ancestor " + ancestor.name();
+  if (health.online_count < kCopyCount)
+    return fmt::format("{} has {} of {} copies online", prefix, health.online_count, kCopyCount);
+  if (health.lacks_second_zone) return prefix + " has all copies in one zone";
+  return health.shares_domain ? prefix + " has two copies in one domain" : "";
 }
 
 }  // namespace
@@ -55,16 +94,8 @@ std::string describe_missing_source(Context context, const VolumeLayout& layout)
   return "every online copy is damaged or unconfirmed; if that lasts, see `remora volume verify`";
 }
 
-VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
-  const proto::VolumeRecord& record = layout.get_record();
-  const bool has_report = context.find_owner_report(record) != nullptr;
-  const auto is_unverified = [&](const MemberView& member) {
-    return member.is_online_full() && layout.get_history().unverified_members.contains(member.id);
-  };
-  const auto is_current = [&](const MemberView& member) {
-    return member.is_online_full() && !is_replica_suspect(context, record, *member.entry) &&
-           !(has_report && is_unverified(member));
-  };
+LayerHealth assess_layer(Context context, const VolumeLayout& layout) {
+  const auto is_current = std::bind_front(is_current_copy, context, std::cref(layout));
   const int current_count = layout.count_hosts(is_current);
   const int online_count =
       has_unidentified_incomplete_copy(layout)
@@ -80,6 +111,27 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
     return !has_offline_auxiliary && member.host->has_grant() && member.is_live_full() &&
            !is_current(member);
   });
+  return {
+      .online_count = online_count,
+      .excused_count = excused_count,
+      .shares_domain = std::ssize(layout.collect_domains(&MemberView::is_live_full)) < kCopyCount,
+      .lacks_second_zone = lacks_second_zone(context.hosts, layout)};
+}
+
+VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
+  const proto::VolumeRecord& record = layout.get_record();
+  const bool has_report = context.find_owner_report(record) != nullptr;
+  const auto is_unverified = std::bind_front(is_unverified_copy, std::cref(layout));
+  const auto is_current = std::bind_front(is_current_copy, context, std::cref(layout));
+  std::vector<LayerHealth> layers{assess_layer(context, layout)};
+  for (const proto::Ancestor& ancestor : metadata::get_ancestors(record))
+    layers.push_back(assess_ancestor(context, ancestor));
+  const int online_count = layers.front().online_count;
+  const int min_online_count =
+      std::ranges::min(layers, {}, &LayerHealth::online_count).online_count;
+  const auto is_degraded = [](const LayerHealth& layer) {
+    return layer.online_count + layer.excused_count < kCopyCount;
+  };
   // No host reports a volume for a moment during each migration.
   const bool is_report_pending = !has_report && layout.count_hosts(is_unverified) == 0;
   const auto stays_online = [&](const MemberView& member) {
@@ -94,20 +146,21 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
     if (record.has_missing_proof()) return &kVolumeStalled;
     if (find_down_guest_host(context, record) != nullptr) return &kVolumeOwnerDown;
     if (layout.is_stalled() || layout.is_takeover_waiting()) return &kVolumeStalled;
-    if (online_count < kCopyCount - 1) return &kVolumeCopiesCritical;
-    if (online_count + excused_count < kCopyCount) return &kVolumeDegraded;
+    if (min_online_count < kCopyCount - 1) return &kVolumeCopiesCritical;
+    if (std::ranges::any_of(layers, is_degraded)) return &kVolumeDegraded;
     // A migration's destination may be promoted between the source's last report and its release.
     const int unverified_count = layout.count_hosts(is_unverified);
     if (!has_report && unverified_count != 0 && online_count - unverified_count < kCopyCount) {
       return &kVolumeStateUnknown;
     }
-    if (std::ssize(layout.collect_domains(&MemberView::is_live_full)) < kCopyCount) {
+    if (std::ranges::any_of(layers, &LayerHealth::shares_domain) ||
+        std::ranges::any_of(layers, &LayerHealth::lacks_second_zone)) {
       return &kVolumeDomainShared;
     }
-    return online_count < kCopyCount ? &kVolumeInMaintenance : nullptr;
+    return min_online_count < kCopyCount ? &kVolumeInMaintenance : nullptr;
   };
   return {.type = select_type(),
-          .online_copy_count = online_count,
+          .online_copy_count = min_online_count,
           .is_local = std::ranges::any_of(
               layout.get_members(),
               [&](const MemberView& member) { return member.is_local && is_current(member); }),
@@ -160,7 +213,9 @@ std::string describe_condition(Context context, const VolumeLayout& layout,
     causes.push_back(
         fmt::format("the owner, host {}, does not report it", record.attachment().host()));
   }
-  if (condition.type == &kVolumeDomainShared) {
+  const LayerHealth health = assess_layer(context, layout);
+  if (health.lacks_second_zone) causes.emplace_back("all copies are in one zone");
+  if (condition.type == &kVolumeDomainShared && health.shares_domain) {
     const bool has_group = std::ranges::any_of(layout.get_members(), [](const MemberView& member) {
       return !member.host->grouped_domain.empty();
     });
@@ -182,6 +237,10 @@ std::string describe_condition(Context context, const VolumeLayout& layout,
                                           (has_report && !member.is_reported_complete))) {
       causes.push_back(host + " is catching up");
     }
+  }
+  for (const proto::Ancestor& ancestor : metadata::get_ancestors(record)) {
+    if (std::string risk = describe_ancestor_risk(context, ancestor); !risk.empty())
+      causes.push_back(std::move(risk));
   }
   if (!wait_reason.empty()) causes.push_back(wait_reason);
   return absl::StrJoin(causes, "; ");

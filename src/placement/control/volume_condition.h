@@ -6,10 +6,20 @@
 
 namespace remora::placement {
 
+// The copies of one layer: of a volume's own blocks, or of those in one ancestor.
+struct LayerHealth {
+  int online_count = 0;   // Hosts with a reachable full member that is not behind.
+  int excused_count = 0;  // Hosts whose copy is away for a maintenance.
+  bool shares_domain = false;
+  bool lacks_second_zone = false;  // It must spread, and the cluster has another zone.
+
+  bool operator==(const LayerHealth&) const = default;
+};
+
 struct VolumeCondition {
   const ConditionType* type = nullptr;  // The most severe one that applies, or null.
-  int online_copy_count = 0;            // Hosts with a reachable full member that is not behind.
-  bool is_local = false;                // One of them is the guest's host.
+  int online_copy_count = 0;            // LayerHealth::online_count of the weakest layer.
+  bool is_local = false;                // The guest's host has a current copy of the own blocks.
   bool has_guest = false;
   bool tolerates_grants = true;  // It keeps two copies and its writes if all granted hosts go down.
 
@@ -17,6 +27,8 @@ struct VolumeCondition {
   bool is_at_risk() const { return type != nullptr && type->severity != proto::SEVERITY_INFO; }
 };
 
+LayerHealth assess_layer(Context context, const VolumeLayout& layout);
+// Includes the ancestors from which a clone reads.
 VolumeCondition assess_volume(Context context, const VolumeLayout& layout);
 
 // Returns the guest's host if it is down, or null. That includes a migration's destination which

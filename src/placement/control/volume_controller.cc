@@ -254,6 +254,7 @@ MemberHistory VolumeController::update_history(const proto::VolumeRecord& record
     history_timer_.start(*result.next_change - now, [this] { request_run_(); });
   }
   result.history.sibling_hosts = context_.catalog.list_sibling_hosts(record);
+  result.history.clones = context_.catalog.find_clones(id_);
   result.history.partial_removal_count = partial_removal_count_;
   return std::move(result.history);
 }

@@ -175,7 +175,7 @@ Sequence find_commit_point(const proto::VolumeRecord& record, const Inspections&
 
 absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRecord& record,
                                                           const Inspections& inspections,
-                                                          Sequence commit_point) {
+                                                          Sequence commit_point, bool is_snapshot) {
   std::vector<Holding> holdings;
   ChunkBitmap data_chunks;
   for (const proto::Member& member : record.members()) {
@@ -194,8 +194,8 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
   proto::VolumeStatus status = describe_record(record);
   add_snapshots(record, inspections, status);
   // Three silent members may hold committed writes that no answer mentions.
-  const bool is_end_known =
-      record.opened_epoch() == 0 || record.members_size() - std::ssize(holdings) < kCopyCount;
+  const bool is_end_known = is_snapshot || record.opened_epoch() == 0 ||
+                            record.members_size() - std::ssize(holdings) < kCopyCount;
   if (is_end_known) {
     status.set_min_durable_copies(
         count_durable_copies(holdings, get_chunk_count(record.size_bytes()), commit_point));

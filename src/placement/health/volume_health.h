@@ -23,9 +23,11 @@ proto::SnapshotStatus describe_snapshot(const proto::VolumeRecord& record,
 
 // Counts copies of the sequences [1, commit_point]. In each chunk that is not damaged, a member
 // holds its coverage and its tail. The work grows with the number of runs of chunks, not with the
-// volume's size. Leaves `wait_reason` empty. Fails if an answer is malformed.
+// volume's size. Leaves `wait_reason` empty. Fails if an answer is malformed. With `is_snapshot`,
+// `commit_point` is a snapshot's sequence, so later writes on silent members do not matter.
 absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRecord& record,
                                                           const Inspections& inspections,
-                                                          Sequence commit_point);
+                                                          Sequence commit_point,
+                                                          bool is_snapshot = false);
 
 }  // namespace remora::placement

@@ -311,7 +311,7 @@ class Planner {
   void plan_zone_move() {
     const bool has_settled_guest =
         has_guest(record_) && !hosts_.get_host(record_.attachment().host()).is_draining;
-    if (zone_goal_.get_max_cost() == 0 || !(has_settled_guest || record_.spreads_over_zones()) ||
+    if (zone_goal_.get_max_cost() == 0 || !(has_settled_guest || zone_goal_.is_spread()) ||
         !has_room() || !is_ready_for_move(layout_))
       return;
     for (const MemberView& member : members_ | std::views::reverse) {
@@ -414,7 +414,7 @@ class Planner {
     // With few domains or zones this holds for every volume, which must not run at each host's
     // change.
     const bool has_avoidable_cost =
-        current_cost > (record_.spreads_over_zones() && displaced != nullptr ? 1 : 0);
+        current_cost > (zone_goal_.is_spread() && displaced != nullptr ? 1 : 0);
     const bool may_find_host = has_avoidable_cost
                                    ? hosts_.has_other_domain(usage.full)
                                    : shares_domain && hosts_.has_other_domain(usage.used);

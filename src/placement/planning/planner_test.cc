@@ -331,6 +331,18 @@ TEST(PlannerTest, SpreadVolumeKeepsItsOtherZoneWhileThatCopyCatchesUp) {
   EXPECT_FALSE(inputs.make_plan().removal);
 }
 
+TEST(PlannerTest, AncestorSpreadsForASpreadCloneOrOneInAnotherZone) {
+  Inputs inputs({.hosts = "A B C D E F", .members = "A B C D? E?"});
+  inputs.hosts.update_host("F", [](HostView& host) { host.zone = "second"; });
+  const auto plan_with_clones = [&](const CloneSet& clones) {
+    inputs.history.clones = &clones;
+    return describe_step(inputs.record, inputs.make_plan());
+  };
+  EXPECT_EQ(plan_with_clones({.counts_by_host = {{"D", 1}}}), "");
+  EXPECT_EQ(plan_with_clones({.spread_count = 1, .counts_by_host = {{"D", 1}}}), "+F");
+  EXPECT_EQ(plan_with_clones({.counts_by_host = {{"D", 1}, {"F", 1}}}), "+F");
+}
+
 TEST(PlannerTest, CountsCopiesInFlight) {
   Inputs inputs({.hosts = "A B C:draining D E", .members = "A:large B C D?", .guest = "A"});
   // The limits ignore balance copies, so only their space matters.

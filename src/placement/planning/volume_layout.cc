@@ -47,7 +47,7 @@ VolumeLayout::VolumeLayout(const proto::VolumeRecord& record, const HostTable& h
       hosts_(hosts),
       report_(report),
       history_(std::move(history)),
-      zone_goal_(ZoneGoal::make_for_volume(hosts, record)) {
+      zone_goal_(ZoneGoal::make_for_volume(hosts, record, history_.clones)) {
   members_.reserve(record.members_size());
   for (const proto::Member& member : record.members()) members_.push_back(make_view(member));
   expire_offline_copies();

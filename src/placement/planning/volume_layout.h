@@ -29,7 +29,7 @@ struct DomainUsage {
   }
 };
 
-// The inputs of a layout that depend on time.
+// The inputs of a layout that depend on time, or on other volumes.
 struct MemberHistory {
   std::set<ReplicaId> connecting_members;  // So new that the owner may not have reached them yet.
   std::set<ReplicaId> unwritable_members;  // Accepted no writes or fills for the replacement delay.
@@ -43,6 +43,7 @@ struct MemberHistory {
   std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
   std::set<ReplicaId> offline_spares;   // Out of service for some seconds, without a grant.
   uint64_t partial_removal_count = 0;   // Refused removals with counts_partial_copies, in a row.
+  const CloneSet* clones = nullptr;     // Null if none depends on the volume.
 };
 
 struct MemberView {

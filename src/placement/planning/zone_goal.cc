@@ -27,11 +27,18 @@ ZoneGoal::ZoneGoal(const HostTable& hosts, bool spreads_over_zones, const HostVi
     : is_spread_(hosts.has_zones() && spreads_over_zones),
       home_host_(hosts.has_zones() ? home_host : nullptr) {}
 
-ZoneGoal ZoneGoal::make_for_volume(const HostTable& hosts, const proto::VolumeRecord& record) {
+ZoneGoal ZoneGoal::make_for_volume(const HostTable& hosts, const proto::VolumeRecord& record,
+                                   const CloneSet* clones) {
   if (!hosts.has_zones()) return {hosts, false, nullptr};
-  return {hosts, record.spreads_over_zones(),
-          has_guest(record) ? &hosts.get_host(record.attachment().host())
-                            : find_host_of_main_zone(hosts, record)};
+  const HostView* home_host = has_guest(record) ? &hosts.get_host(record.attachment().host())
+                                                : find_host_of_main_zone(hosts, record);
+  const auto is_in_other_zone = [&](const auto& entry) {
+    return home_host != nullptr && hosts.get_host(entry.first).zone != home_host->zone;
+  };
+  const bool spreads_for_clones =
+      clones != nullptr &&
+      (clones->spread_count != 0 || std::ranges::any_of(clones->counts_by_host, is_in_other_zone));
+  return {hosts, record.spreads_over_zones() || spreads_for_clones, home_host};
 }
 
 int ZoneGoal::get_cost(const HostView& host, const HostList& other_members) const {

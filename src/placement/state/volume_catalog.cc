@@ -154,6 +154,7 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   }
   reserved_sector_count_ += metadata::compute_reserved_bytes(volume.record) / kSectorBytes;
   hosts_.count_members(volume.record, 1);
+  clones_.count_volume(volume.record, 1);
 }
 
 void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
@@ -175,6 +176,7 @@ void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
   }
   volumes_by_source_[record.predecessor().attachment().host()].erase(id);
   hosts_.count_members(record, -1);
+  clones_.count_volume(record, -1);
 }
 
 }  // namespace remora::placement

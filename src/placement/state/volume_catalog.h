@@ -10,6 +10,7 @@
 
 #include "metadata/record_cache.h"
 #include "metadata/volume_records.h"
+#include "placement/state/clone_index.h"
 #include "placement/state/host_table.h"
 
 namespace remora::placement {
@@ -40,6 +41,7 @@ class VolumeCatalog {
   }
   // Returns the hosts that hold a copy of another volume of the same VM.
   std::set<std::string> list_sibling_hosts(const proto::VolumeRecord& record) const;
+  const CloneSet* find_clones(VolumeId ancestor) const { return clones_.find_clones(ancestor); }
 
   // Returns the sum of metadata::compute_reserved_bytes(), which can exceed 64 bits.
   double get_reserved_bytes() const {
@@ -89,6 +91,7 @@ class VolumeCatalog {
   uint64_t reserved_sector_count_ = 0;
   int snapshot_count_ = 0;
   int clone_count_ = 0;
+  CloneIndex clones_;
   Lifetime lifetime_;
   metadata::RecordCache<proto::VolumeRecord> records_;
 };
