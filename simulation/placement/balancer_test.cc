@@ -6,6 +6,18 @@ namespace {
 using ::testing::Contains;
 using ::testing::SizeIs;
 
+void report_a_third_as_written(FakeCluster& cluster) {
+  for (const auto& [name, host] : cluster.hosts) {
+    cluster.fleet.set_report_filter(name, [](proto::HostReport& report) {
+      for (auto& store : *report.mutable_stores()) {
+        store.set_live_bytes(store.live_bytes() / 3);
+        store.set_available_bytes(store.capacity_bytes() - store.live_bytes());
+      }
+      for (uint64_t& bytes : *report.mutable_replica_bytes()) bytes /= 3;
+    });
+  }
+}
+
 class BalancerTest : public ServiceFixture {
  protected:
   static constexpr int kVolumeCount = 48;
@@ -218,16 +230,7 @@ TEST_F(OvercommitTest, FarCopyLeavesTheStoreThatAMigrationOvercommits) {
 }
 
 TEST_F(OvercommitTest, MovesOfOneRoundTogetherDoNotOvercommitTheirTarget) {
-  // Each volume then appears to be a third written.
-  for (const auto& [name, host] : hosts) {
-    fleet.set_report_filter(name, [](proto::HostReport& report) {
-      for (auto& store : *report.mutable_stores()) {
-        store.set_live_bytes(store.live_bytes() / 3);
-        store.set_available_bytes(store.capacity_bytes() - store.live_bytes());
-      }
-      for (uint64_t& bytes : *report.mutable_replica_bytes()) bytes /= 3;
-    });
-  }
+  report_a_third_as_written(*this);
   for (int index = 0; index < 12; ++index) {
     const std::string host = fmt::format("host{}", index % 6);
     ASSERT_TRUE(call_on_volume(rpc::kAttachVolume, std::to_string(index), host).ok());
@@ -243,8 +246,8 @@ TEST_F(OvercommitTest, MovesOfOneRoundTogetherDoNotOvercommitTheirTarget) {
 // Three hosts leave no other target, and the small copies must make way for a large one.
 TEST_F(BalancerTest, CopiesMoveBetweenTheStoresOfAHost) {
   add_hosts(3, kCapacityBytes, /*store_count=*/2);
-  const uint64_t initial_bytes = kCapacityBytes / 5;
-  for (const char* name : {"0", "1", "2", "3"}) add_guest(name, "host0", initial_bytes);
+  report_a_third_as_written(*this);
+  for (const char* name : {"0", "1", "2", "3"}) add_guest(name, "host0", 18 * kGiB);
   const auto get_store_id = [this](const std::string& name, const std::string& host) {
     const proto::VolumeRecord record = get_record(name);
     EXPECT_EQ(record.members_size(), kCopyCount);
@@ -256,8 +259,10 @@ TEST_F(BalancerTest, CopiesMoveBetweenTheStoresOfAHost) {
   }
   ASSERT_EQ(get_store_id("0", "host0"), get_store_id(neighbor, "host0"));
   for (const char* name : {"0", neighbor}) {
+    ASSERT_TRUE(call_on_volume(rpc::kDetachVolume, name).ok());
     change_volume(get_record(name).id(),
-                  [&](proto::VolumeRecord& record) { record.set_size_bytes(3 * initial_bytes); });
+                  [](proto::VolumeRecord& record) { record.set_size_bytes(62 * kGiB); });
+    ASSERT_TRUE(call_on_volume(rpc::kAttachVolume, name, "host0").ok());
   }
   scheduler.run_for(120s);
   for (const auto& [name, host] : hosts)

@@ -429,7 +429,7 @@ bool Balancer::start_move(const Candidate& candidate, bool may_overcommit,
     const uint64_t added_bytes =
         candidate.record->size_bytes() + sum_requested_bytes(context_.catalog, *target, store.id);
     if (!may_overcommit && is_overcommitted(*target, store, added_bytes) &&
-        !(target == &source && reduces_overcommit(source, *candidate.store, store, added_bytes))) {
+        (target != &source || !reduces_overcommit(source, *candidate.store, store, added_bytes))) {
       continue;
     }
     return reconciler_.start_move(candidate.volume, move);

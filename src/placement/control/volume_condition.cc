@@ -24,7 +24,7 @@ bool is_unverified_copy(const VolumeLayout& layout, const MemberView& member) {
 bool is_current_copy(Context context, const VolumeLayout& layout, const MemberView& member) {
   const proto::VolumeRecord& record = layout.get_record();
   return member.is_online_full() && !is_replica_suspect(context, record, *member.entry) &&
-         !(is_unverified_copy(layout, member) && context.find_owner_report(record) != nullptr);
+         (!is_unverified_copy(layout, member) || context.find_owner_report(record) == nullptr);
 }
 
 bool lacks_second_zone(const HostTable& hosts, const VolumeLayout& layout) {

@@ -27,7 +27,8 @@ void CloneIndex::count_volume(const proto::VolumeRecord& record, int sign) {
       clones.ids.erase(VolumeId(record.id()));
     }
     if (record.spreads_over_zones()) clones.spread_count += sign;
-    if ((clones.counts_by_host[host] += sign) == 0) clones.counts_by_host.erase(host);
+    clones.counts_by_host[host] += sign;
+    if (clones.counts_by_host[host] == 0) clones.counts_by_host.erase(host);
     if (clones.ids.empty()) clones_by_ancestor_.erase(VolumeId(ancestor.volume_id()));
   }
 }
