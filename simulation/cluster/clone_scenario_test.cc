@@ -1,5 +1,6 @@
 // Scripted races and faults around clones. The checkers report most failures.
 #include "metadata/clones.h"
+#include "metadata/dependents.h"
 #include "metadata/keys.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
 
@@ -56,11 +57,59 @@ class CloneScenarioTest : public IdleClusterFixture {
   }
   void expect_parent_after_recovery() {
     ASSERT_TRUE(simulation->run_for(5s));
-    ASSERT_TRUE(cluster->monitor.is_metadata_frozen());
+    EXPECT_TRUE(cluster->monitor.is_metadata_frozen());
+    get_fabric().heal_partitions();
     ASSERT_NO_FATAL_FAILURE(recover_metadata());
     EXPECT_EQ(cluster->monitor.list_live_volumes().size(), 2);
     EXPECT_EQ(volume->record.snapshots_size(), 1);
     EXPECT_TRUE(simulation->check_recovery());
+  }
+  MonitoredVolume& create_clone(const MonitoredVolume& source, const proto::Snapshot& base) {
+    const std::string name = get_client().create_clone(source, base);
+    EXPECT_TRUE(wait_for_client());
+    return cluster->monitor.get_volume(name);
+  }
+  KeyValue read_entry(const MonitoredVolume& monitored) {
+    return cluster->environment.etcd.read(
+        metadata::get_volume_key(VolumeId(monitored.record.id())));
+  }
+  // Undoes the creation of `clone`, before which its parent had `parent_entry`. No daemon sees
+  // etcd's revision decrease. Stops the placement service.
+  void roll_back_clone(const MonitoredVolume& clone, const KeyValue& parent_entry) {
+    KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+    *std::ranges::find(backup.entries, parent_entry.key, &KeyValue::key) = parent_entry;
+    for (const auto& put : metadata::make_volume_transaction({}, &clone.record).puts)
+      std::erase_if(backup.entries, [&](const KeyValue& entry) { return entry.key == put.key; });
+    stop_placement();
+    cluster->monitor.ignore_outdated_records();
+    restore_backup(backup);
+  }
+  // Writes the record as a program of another version would.
+  void replace_record(const MonitoredVolume& monitored, const proto::VolumeRecord& next) {
+    ASSERT_TRUE(cluster->environment.etcd
+                    .execute(metadata::make_volume_transaction(
+                        {monitored.record, read_entry(monitored).revision}, &next))
+                    .ok());
+  }
+  // Deletes `volume` as version 0.4.1 does, which knows no snapshots.
+  void delete_without_check() {
+    const Revision revision = read_entry(*volume).revision;
+    Transaction deletion = metadata::make_volume_transaction({volume->record, revision}, nullptr);
+    proto::Tombstone tombstone;
+    tombstone.set_volume_id(volume->record.id());
+    for (Transaction::Put& put : deletion.puts) put.value = metadata::encode_value(tombstone);
+    deletion.puts.push_back({.key = metadata::kLastDeletionKey});
+    deletion.puts.push_back(
+        metadata::make_deletion_put(VolumeId(volume->record.id()), revision + 1));
+    volume->is_rolled_back = true;
+    cluster->monitor.ignore_outdated_records();
+    ASSERT_TRUE(cluster->environment.etcd.execute(deletion).ok());
+    // This restore changes nothing, but permits a freeze.
+    restore_backup(cluster->environment.etcd.take_backup());
+  }
+  void cut_off_members_from_placement() {
+    for (const proto::Member& member : volume->record.members())
+      get_fabric().block_link(member.host(), cluster->placements.front()->get_process().get_name());
   }
   bool wait_for_flatten() {
     return cluster->run_until(
@@ -137,29 +186,135 @@ TEST_P(CloneScenarioTest, ParentStaysProtectedAfterTheLossOfEtcdAndTwoHosts) {
   EXPECT_TRUE(absl::IsFailedPrecondition(get_client().get_last_status()));
 }
 
-// No daemon sees etcd's revision decrease.
 TEST_P(CloneScenarioTest, ParentStaysProtectedAfterAnUnnoticedRollback) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
   snapshot = create_snapshot(*volume);
-  KeyValueService& etcd = cluster->environment.etcd;
-  const KeyValue entry = etcd.read(metadata::get_volume_key(VolumeId(volume->record.id())));
+  const KeyValue entry = read_entry(*volume);
   owner->get_key_values().set_reachable(false);
-  get_client().create_clone(*volume, snapshot);
-  ASSERT_TRUE(wait_for_client());
-  KeyValueService::Backup backup = etcd.take_backup();
-  *std::ranges::find(backup.entries, entry.key, &KeyValue::key) = entry;
-  std::erase_if(backup.entries, [&](const KeyValue& other) {
-    return other.key.starts_with(metadata::get_clone_prefix(volume->record.id(), snapshot.id()));
-  });
-  stop_placement();
-  cluster->monitor.ignore_outdated_records();
-  restore_backup(backup);
+  roll_back_clone(create_clone(*volume, snapshot), entry);
   start_placement();
   ASSERT_TRUE(simulation->run_for(5s));
   ASSERT_FALSE(cluster->monitor.is_metadata_frozen());
   get_client().delete_snapshot(*volume, snapshot);
   EXPECT_FALSE(wait_for_client());
   EXPECT_TRUE(cluster->monitor.is_metadata_frozen());
+}
+
+TEST_P(CloneScenarioTest, ParentStaysProtectedAfterARollbackToItsFirstClone) {
+  ASSERT_NO_FATAL_FAILURE(start_clone());
+  const KeyValue entry = read_entry(*parent);
+  roll_back_clone(create_clone(*parent, snapshot), entry);
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(5s));
+  get_client().flatten_volume(*volume);
+  ASSERT_TRUE(simulation->run_for(10s));
+  get_client().delete_snapshot(*parent, snapshot);
+  EXPECT_FALSE(wait_for_client());
+  EXPECT_TRUE(cluster->monitor.is_metadata_frozen());
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
+TEST_P(CloneScenarioTest, ParentStaysProtectedAfterARecoveryThatKnowsNoHostOfItsClone) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(10));
+  snapshot = create_snapshot(*volume);
+  MonitoredVolume& clone = create_clone(*volume, snapshot);
+  std::set<std::string> clone_hosts;
+  for (const proto::Member& member : clone.record.members()) clone_hosts.insert(member.host());
+  for (const proto::Member& member : volume->record.members())
+    ASSERT_FALSE(clone_hosts.contains(member.host()));
+  for (const std::string& host : clone_hosts) cluster->get_host(host).set_absent(true);
+  restore_backup({});
+  restart_cluster();
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_TRUE(simulation->get_metadata_loss().run_recovery_without_host_list(clone_hosts));
+  ASSERT_TRUE(simulation->run_for(10s));
+  // A clone that comes and goes must not erase the memory of the missing one.
+  simulation->get_operator().send_command(Command::kDelete, create_clone(*volume, snapshot), "");
+  ASSERT_TRUE(simulation->run_for(2s));
+  get_client().delete_snapshot(*volume, snapshot);
+  EXPECT_FALSE(wait_for_client());
+
+  for (const std::string& host : clone_hosts) cluster->get_host(host).set_absent(false);
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_NE(read_entry(clone).revision, 0);
+  simulation->get_operator().send_command(Command::kDelete, clone, "");
+  ASSERT_TRUE(simulation->run_for(2s));
+  get_client().delete_snapshot(*volume, snapshot);
+  EXPECT_TRUE(wait_for_client());
+}
+
+TEST_P(CloneScenarioTest, DeletionNeedsTheAnswersOfItsMembers) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_snapshot_and_clone());
+  cut_off_members_from_placement();
+  EXPECT_FALSE(run_command(Command::kDelete, *owner));
+  if (read_entry(*volume).revision == 0)
+    return cluster->environment.report_violation("a deletion has taken silence for permission");
+  EXPECT_TRUE(absl::IsFailedPrecondition(simulation->get_operator().get_last_status()));
+}
+
+TEST_P(CloneScenarioTest, SilentMembersKeepAParentThatAForcedDeletionHasOverlooked) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_snapshot_and_clone());
+  cut_off_members_from_placement();
+  simulation->get_operator().force_deletion(*volume);
+  ASSERT_TRUE(cluster->run_until([&] { return read_entry(*volume).revision == 0; }, 5s));
+  expect_parent_after_recovery();
+}
+
+// The clone is created as by version 0.5.0, which stores no digest.
+TEST_P(CloneScenarioTest, MembersKeepTheParentOfAnOldCloneThatAnOldLeaderDeletes) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  snapshot = create_snapshot(*volume);
+  stop_placement();
+  proto::VolumeRecord clone;
+  clone.set_id(volume->record.id() + 1);
+  clone.set_name("clone");
+  clone.set_size_bytes(snapshot.size_bytes());
+  *clone.mutable_lineage() = *metadata::make_lineage(volume->record, snapshot.name());
+  *clone.mutable_members() = volume->record.members();
+  clone.set_witness_quorum(volume->record.witness_quorum());
+  for (proto::Member& member : *clone.mutable_members())
+    member.set_replica_id(member.replica_id() + 1);
+  ASSERT_TRUE(
+      cluster->environment.etcd.execute(metadata::make_volume_transaction({}, &clone)).ok());
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_NO_FATAL_FAILURE(delete_without_check());
+  expect_parent_after_recovery();
+}
+
+// The member has missed the end of the last dependent.
+TEST_P(CloneScenarioTest, ReturningMemberObeysTheDeletionOfAFormerParent) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  snapshot = create_snapshot(*volume);
+  MonitoredVolume& clone = create_clone(*volume, snapshot);
+  ASSERT_TRUE(simulation->run_for(1s));
+  first_peer->get_process().crash();
+  simulation->get_operator().send_command(Command::kDelete, clone, "");
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_FALSE(metadata::has_dependents(volume->record));
+  ASSERT_TRUE(run_command(Command::kDelete, *owner));
+  first_peer->start_daemon();
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_TRUE(first_peer->get_device().get_store()->get_replicas().empty());
+}
+
+// Version 0.5.0 recorded no `dependent_snapshot_ids`.
+TEST_P(CloneScenarioTest, IndirectCloneProtectsAnAncestorThatAnOldFlattenHasReleased) {
+  ASSERT_NO_FATAL_FAILURE(start_clone());
+  for (const SectorRange& window : volume->data.get_windows())
+    cluster->find_guest(*volume)->schedule_request(RequestKind::kWrite, window);
+  ASSERT_TRUE(simulation->run_for(1s));
+  create_clone(*volume, create_snapshot(*volume));
+  proto::VolumeRecord flattened = volume->record;
+  flattened.mutable_lineage()->set_flattened_sequence(flattened.snapshot_stamp());
+  ASSERT_NO_FATAL_FAILURE(replace_record(*volume, flattened));
+  ASSERT_TRUE(simulation->run_for(1s));
+  get_client().delete_snapshot(*parent, snapshot);
+  EXPECT_FALSE(wait_for_client());
 }
 
 TEST_P(CloneScenarioTest, DeletionKeepsAParentWhoseSnapshotWasRolledBack) {

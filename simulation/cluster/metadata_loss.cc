@@ -182,6 +182,7 @@ void MetadataLoss::create_recovery() {
     const std::string key = metadata::get_host_key(host->get_name());
     options.backup.try_emplace(key, KeyValue{key, metadata::encode_value(record), 1});
   }
+  if (!has_host_list_) options = {};
   key_values_.get_options() = cluster_.placements.front()->get_key_values().get_options();
   recovery_.emplace(process_, network_, key_values_, std::move(options));
 }
@@ -195,6 +196,13 @@ bool MetadataLoss::run_partial_recovery(const std::set<std::string>& absent_host
   recovery_.reset();
   absent_hosts_.clear();
   return has_succeeded.value_or(false);
+}
+
+bool MetadataLoss::run_recovery_without_host_list(const std::set<std::string>& absent_hosts) {
+  has_host_list_ = false;
+  const bool has_succeeded = run_partial_recovery(absent_hosts);
+  has_host_list_ = true;
+  return has_succeeded;
 }
 
 void MetadataLoss::start_recovery(bool is_killed) {
@@ -241,7 +249,14 @@ void MetadataLoss::resolve_unseen_stores(Operator& administrator) {
   }
   for (MonitoredVolume* volume : cluster_.monitor.list_revived_volumes()) {
     if (!is_due()) continue;
-    const proto::Attachment attachment = cluster_.monitor.read_record(*volume).attachment();
+    const proto::VolumeRecord record = cluster_.monitor.read_record(*volume);
+    // Its clones were deleted or flattened before it.
+    if (std::ranges::any_of(record.snapshots(), &proto::Snapshot::missing_dependents_digest)) {
+      ++environment_.counters["command: recover that gives up clones"];
+      accept_volume(record.name());
+      return start_recovery();
+    }
+    const proto::Attachment& attachment = record.attachment();
     if (attachment.id() != 0 && !attachment.is_internal() &&
         !cluster_.get_host(attachment.host()).is_lost()) {
       administrator.send_command(Command::kForcedDetach, *volume, "");

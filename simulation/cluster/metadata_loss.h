@@ -28,6 +28,8 @@ class MetadataLoss {
   // Runs one recovery with `--lost` for `absent_hosts`, and does not repeat it. Returns whether it
   // has succeeded.
   [[nodiscard]] bool run_partial_recovery(const std::set<std::string>& absent_hosts);
+  // The same, but nobody tells the recovery of `absent_hosts`.
+  [[nodiscard]] bool run_recovery_without_host_list(const std::set<std::string>& absent_hosts);
   void kill_recovery() { recovery_.reset(); }
   void accept_volume(const std::string& name) { accepted_volumes_.insert(name); }
   // Follows docs/recovery.md for stores that the recovery has not seen, and for their volumes.
@@ -70,6 +72,7 @@ class MetadataLoss {
   Duration freeze_time_{};
   bool is_partial_ = false;  // The last recovery has lacked hosts or devices that will return.
   bool is_pending_ = false;
+  bool has_host_list_ = true;
   bool has_readmitted_store_ = false;
   int repetition_count_ = 0;  // Of further recoveries after one with all hosts.
   recovery::Snapshot metadata_backup_;

@@ -21,6 +21,12 @@ Parameters make_parameters(Random& random, Simulation::ParameterEditor edit_para
   return parameters;
 }
 
+// Clones and parents are deleted around a loss of etcd's data.
+void focus_on_lost_clones(Parameters& parameters) {
+  parameters.loses_metadata = true;
+  parameters.commands.insert(parameters.commands.end(), {Command::kDetach, Command::kDelete});
+}
+
 }  // namespace
 
 Simulation::Simulation(uint64_t seed, spdlog::level::level_enum log_level,
@@ -312,6 +318,7 @@ SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_lev
   Simulation simulation(seed, log_level, [seed](Parameters& parameters) {
     parameters.takes_snapshots = seed % 3 == 0;
     parameters.creates_clones = seed % 6 == 0;
+    if (seed % 30 == 0) focus_on_lost_clones(parameters);
   });
   std::ignore = simulation.start_cluster() && simulation.run_faults() &&
                 simulation.check_recovery() && simulation.check_progress();

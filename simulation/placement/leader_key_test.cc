@@ -22,5 +22,29 @@ TEST_F(LeaderKeyTest, CommandWaitsUntilTheLeaderHasClaimedItsKeyAgain) {
   EXPECT_EQ(call(rpc::kEndMaintenance, end).status(), absl::OkStatus());
 }
 
+// Version 0.5.0 claims kTermKey if that is absent or malformed, or names the instance's own
+// address.
+TEST_F(LeaderKeyTest, OutdatedInstanceIsDeposedAndNeverFindsItsKeyVacant) {
+  const auto stop_leader = [this](const std::string& name) {
+    instances.at(name).process.crash();
+    ASSERT_TRUE(scheduler.run_until([&] { return etcd.read(metadata::kLeaderKey).revision == 0; }));
+  };
+  stop_leader("placement0");
+  proto::Leader outdated;
+  outdated.set_address("10.0.0.9:7000");
+  outdated.set_instance_id(1);
+  ASSERT_TRUE(
+      etcd.execute({.puts = {{metadata::kTermKey, metadata::encode_value(outdated)}}}).ok());
+  start_instance("placement1");
+  scheduler.run_for(1s);
+  EXPECT_TRUE(is_leading("placement1"));
+  stop_leader("placement1");
+
+  const auto holder = metadata::decode_value<proto::Leader>(etcd.read(metadata::kTermKey));
+  ASSERT_EQ(holder.status(), absl::OkStatus());
+  EXPECT_EQ(holder->address(), "");
+  EXPECT_EQ(holder->instance_id(), 0);
+}
+
 }  // namespace
 }  // namespace remora::placement

@@ -236,7 +236,8 @@ void add_metadata_commands(CLI::App& app, CommonArguments& common) {
       ->delimiter(',');
   recover
       .add_option("--accept-unproven", arguments->accepted_volumes,
-                  "Use these volumes' records, and give up any later write or change of owner")
+                  "Use these volumes' records, and give up any later write, change of owner or "
+                  "missing clone")
       ->type_name("VOLUME")
       ->delimiter(',');
   recover.add_flag("--skip-unrecoverable", arguments->skips_unrecoverable,

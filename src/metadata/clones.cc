@@ -39,12 +39,18 @@ std::string get_parent_name(const proto::VolumeRecord& record) {
   return ancestors.empty() ? "" : ancestors[0].name();
 }
 
-const proto::Ancestor* find_required_parent(const proto::VolumeRecord& record) {
+const Ancestors& get_required_ancestors(const proto::VolumeRecord& record) {
   const bool has_dependent_snapshot = std::ranges::any_of(
       record.snapshots(),
       [&](const proto::Snapshot& snapshot) { return !get_ancestors(record, snapshot).empty(); });
-  if (!has_dependent_snapshot && get_parent_name(record).empty()) return nullptr;
-  return &record.lineage().ancestors(0);
+  const proto::Lineage& lineage = record.lineage();
+  return has_dependent_snapshot || lineage.is_flattening() ? lineage.ancestors()
+                                                           : get_ancestors(record);
+}
+
+const proto::Ancestor* find_required_parent(const proto::VolumeRecord& record) {
+  const Ancestors& ancestors = get_required_ancestors(record);
+  return ancestors.empty() ? nullptr : &ancestors[0];
 }
 
 proto::Ancestor make_ancestor(const proto::VolumeRecord& record, const proto::Snapshot& snapshot) {

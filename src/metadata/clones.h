@@ -22,8 +22,9 @@ const Ancestors& get_ancestors(const proto::VolumeRecord& record, const proto::S
 void record_flatten_end(proto::VolumeRecord& record, uint64_t committed_sequence);
 // Returns VOLUME@SNAPSHOT until a flatten has finished, and otherwise an empty string.
 std::string get_parent_name(const proto::VolumeRecord& record);
-// Returns null unless the volume or one of its snapshots needs a parent. That parent's own record
-// protects the earlier ancestors.
+// Returns the ancestors that the volume or one of its snapshots needs.
+const Ancestors& get_required_ancestors(const proto::VolumeRecord& record);
+// Returns the first of those, or null.
 const proto::Ancestor* find_required_parent(const proto::VolumeRecord& record);
 
 proto::Ancestor make_ancestor(const proto::VolumeRecord& record, const proto::Snapshot& snapshot);

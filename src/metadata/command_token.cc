@@ -13,9 +13,9 @@ std::string get_slot_key(const proto::CommandToken& token) {
 
 }  // namespace
 
-Transaction make_token_grant(const proto::CommandToken& token) {
+Transaction make_token_grant(const proto::CommandToken& token, LeaseId leader_lease) {
   return {.conditions = {{kLeaderKey, token.leader_revision()}},
-          .puts = {{.key = get_slot_key(token)}}};
+          .puts = {{.key = get_slot_key(token), .lease = leader_lease}}};
 }
 
 Transaction make_token_revocation(const proto::CommandToken& token) {
@@ -25,7 +25,7 @@ Transaction make_token_revocation(const proto::CommandToken& token) {
 
 void require_token(Transaction& transaction, const proto::CommandToken& token) {
   transaction.conditions.push_back({get_slot_key(token), token.slot_revision()});
-  transaction.conditions.push_back({kLeaderKey, token.leader_revision()});
+  transaction.conditions.push_back({kTermKey, token.leader_revision()});
 }
 
 bool has_token_ended(const TransactionResult& result, const proto::CommandToken& token) {

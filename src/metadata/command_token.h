@@ -1,6 +1,6 @@
 // A token makes the transactions of a command revocable after they have been sent. It is valid
-// while both its slot's key and the leader key have the revisions that it names, so it also ends
-// with the leader's term. See journal/command-tokens.md.
+// while both its slot's key and kTermKey have the revisions that it names, so it also ends
+// with the leader's lease or term. See journal/command-tokens.md.
 #pragma once
 
 #include "io/key_value_store.h"
@@ -9,7 +9,7 @@
 namespace remora::metadata {
 
 // If it is applied, its revision completes `token`, and every earlier token of the slot ends.
-Transaction make_token_grant(const proto::CommandToken& token);
+Transaction make_token_grant(const proto::CommandToken& token, LeaseId leader_lease);
 // Whether or not it is applied, its result proves that `token` has ended. etcd accepts it under a
 // space alarm.
 Transaction make_token_revocation(const proto::CommandToken& token);

@@ -26,7 +26,8 @@
 //   cluster                              (its name)      set-up, in an external etcd
 //   revocations/KEY_ID                   (empty)         set-up
 //   recovery                             (empty)         a recovery, under its lease
-//   leader                               Leader          placement
+//   election                             Leader          placement, under its lease
+//   leader                               (empty Leader)  placement
 //   succession                           (text)          placement
 //
 // Ids are 16 hexadecimal digits. Names satisfy metadata/names.h, so they contain no '/'.
@@ -62,7 +63,10 @@ inline constexpr const char* kClusterNameKey = "/remora/v1/cluster";
 inline constexpr const char* kRevocationPrefix = "/remora/v1/revocations/";
 inline constexpr const char* kMaintenanceKey = "/remora/v1/maintenance";
 inline constexpr const char* kCopyLimitsKey = "/remora/v1/copy-limits";
-inline constexpr const char* kLeaderKey = "/remora/v1/leader";
+inline constexpr const char* kLeaderKey = "/remora/v1/election";
+// Written together with kLeaderKey, but without a lease. Versions up to 0.5.0 campaign for this
+// key, so they never find it vacant. Their hosts check a command's token against it.
+inline constexpr const char* kTermKey = "/remora/v1/leader";
 inline constexpr const char* kRecoveryLeaseKey = "/remora/v1/recovery";
 // See placement/succession.h.
 inline constexpr const char* kSuccessionKey = "/remora/v1/succession";

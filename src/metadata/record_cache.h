@@ -35,6 +35,8 @@ class RecordCache {
         watch_(store.watch(prefix, [this](const WatchUpdate& update) { apply_update(update); })) {}
 
   bool is_loaded() const { return is_loaded_; }
+  // The cache has every change up to this revision.
+  Revision get_watched_revision() const { return watched_revision_; }
 
   const Entry* find(const std::string& key) const {
     const auto found = entries_.find(key);

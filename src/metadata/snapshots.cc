@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/status_macros.h"
 #include "metadata/names.h"
@@ -63,7 +64,7 @@ absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& r
 
 bool has_same_snapshots(const proto::VolumeRecord& first, const proto::VolumeRecord& second) {
   const auto get_state = [](const proto::Snapshot& snapshot) {
-    return std::pair(snapshot.id(), snapshot.deletion_id());
+    return std::tuple(snapshot.id(), snapshot.deletion_id(), snapshot.dependents_digest());
   };
   return first.snapshots_version() == second.snapshots_version() &&
          std::ranges::equal(first.snapshots(), second.snapshots(), {}, get_state, get_state);

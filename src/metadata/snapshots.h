@@ -31,7 +31,7 @@ absl::StatusOr<proto::Snapshot> get_snapshot(const proto::VolumeRecord& record,
 absl::StatusOr<proto::Snapshot> get_usable_snapshot(const proto::VolumeRecord& record,
                                                     const std::string& name);
 
-// Ignores `attached_hosts`, which a recovery may lose.
+// Ignores `attached_hosts`, which a recovery may lose, and `missing_dependents_digest`.
 bool has_same_snapshots(const proto::VolumeRecord& first, const proto::VolumeRecord& second);
 
 // Returns the data of one copy once the guest has overwritten every block after every snapshot.

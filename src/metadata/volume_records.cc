@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "metadata/clones.h"
+#include "metadata/dependents.h"
 #include "metadata/encoding.h"
 #include "metadata/generation.h"
 #include "metadata/keys.h"
@@ -22,6 +23,7 @@ void add_tombstones(const proto::VolumeRecord& current, Revision revision,
     *tombstone.mutable_last_record()->mutable_ends() = current.ends();
   } else {
     tombstone.set_deletion_revision(revision + 1);
+    *tombstone.mutable_dependents_check() = make_dependents_check(current);
   }
   for (const proto::Member& member : current.members()) {
     const ReplicaId replica(member.replica_id());

@@ -32,6 +32,7 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
           store_, hosts_,
           [this](VolumeId volume) {
             if (is_elected_) reconciler_.handle_record_change(volume);
+            if (is_started_) dependents_.schedule_check(volume);
           },
           [this] { start_if_ready(); }),
       arrivals_(loop,
@@ -39,7 +40,8 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
                   read_current_volume(context_, volume, std::move(done));
                 }),
       tokens_(loop, store_, std::bind_front(&LeaderElection::get_key_revision, &election),
-              std::bind_front(&LeaderElection::get_leased_revision, &election)),
+              std::bind_front(&LeaderElection::get_leased_revision, &election),
+              std::bind_front(&LeaderElection::get_lease, &election)),
       overcommit_(hosts_, monitor_, catalog_, options.max_overcommit),
       context_{loop, store_, hosts_, monitor_, catalog_, events, arrivals_, tokens_, overcommit_},
       reconciler_(context_, options.host_replacement_delay, options.step_interval),
@@ -47,7 +49,7 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
       maintenance_(context_, std::bind_front(&Leader::handle_host_change, this),
                    [this] { start_if_ready(); }),
       control_plane_(context_, network, options.control_plane, options.listen_address),
-      volume_commands_(context_, reconciler_),
+      volume_commands_(context_, reconciler_, dependents_),
       attachment_commands_(context_, reconciler_),
       host_commands_(context_, reconciler_, maintenance_),
       maintenance_commands_(context_, reconciler_, maintenance_, control_plane_),
@@ -64,6 +66,7 @@ void Leader::take_over() {
 void Leader::start_if_ready() {
   if (!is_elected_ || !is_ready() || std::exchange(is_started_, true)) return;
   monitor_.poll_all_hosts([this] { reconciler_.start(); });
+  dependents_.start();
 }
 
 void Leader::handle_host_change(const HostView& host) {

@@ -61,6 +61,7 @@ class Leader {
   Balancer balancer_;
   MaintenanceRegistry maintenance_;
   ControlPlaneGuard control_plane_;
+  DependentsWriter dependents_{context_};
   VolumeCommands volume_commands_;
   AttachmentCommands attachment_commands_;
   MigrationCommands migration_commands_{context_};

@@ -87,7 +87,8 @@ void LeaderElection::claim_key() {
   if (lease_ == 0 || !vacant_revision_ || loop_.get_time() < earliest_claim_time_) return;
   claim_lease_ = lease_;
   store_.execute({.conditions = {{metadata::kLeaderKey, *vacant_revision_}},
-                  .puts = {{metadata::kLeaderKey, metadata::encode_value(identity_), lease_}}},
+                  .puts = {{metadata::kLeaderKey, metadata::encode_value(identity_), lease_},
+                           {metadata::kTermKey, metadata::encode_value(proto::Leader())}}},
                  [](const absl::StatusOr<TransactionResult>& /*result*/) {});
 }
 

@@ -9,7 +9,8 @@
 
 namespace remora::placement {
 
-// Campaigns for the leader key, which is held under a lease.
+// Campaigns for the leader key, which is held under a lease. A claim also ends the term of an
+// instance of version 0.5.0 or earlier, and excludes those for good: see metadata::kTermKey.
 //
 // An instance stops leading only when it learns, from etcd or from a host, that another has
 // taken the key, or for a Succession. Without a lease it continues to lead, so that migrations can

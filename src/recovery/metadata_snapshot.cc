@@ -13,8 +13,9 @@ constexpr Duration kSnapshotTimeout = 180s;
 Snapshot make_snapshot(const std::vector<KeyValue>& entries) {
   Snapshot snapshot;
   for (const KeyValue& entry : entries) {
-    if (entry.key != metadata::kLeaderKey && entry.key != metadata::kSuccessionKey &&
-        entry.key != metadata::kMaintenanceKey && entry.key != metadata::kRecoveryLeaseKey &&
+    if (entry.key != metadata::kLeaderKey && entry.key != metadata::kTermKey &&
+        entry.key != metadata::kSuccessionKey && entry.key != metadata::kMaintenanceKey &&
+        entry.key != metadata::kRecoveryLeaseKey &&
         !entry.key.starts_with(metadata::kWatermarkPrefix) &&
         !entry.key.starts_with(metadata::kEventPrefix)) {
       snapshot.emplace(entry.key, entry);

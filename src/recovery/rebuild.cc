@@ -7,6 +7,7 @@
 #include "metadata/volume_records.h"
 #include "proto/copy_limits.pb.h"
 #include "recovery/host_decision.h"
+#include "recovery/missing_dependents.h"
 #include "recovery/volume_decision.h"
 
 namespace remora::recovery {
@@ -135,11 +136,16 @@ DecidedVolumes write_volumes(const RecoveryFacts& facts, RebuiltMetadata& result
   }
   DecidedVolumes decided;
   std::set<std::string> used_names;
+  std::map<VolumeId, VolumeDecision> decisions;
   for (const auto& [revision, id] : newest_first) {
-    const VolumeDecision decision = decide_volume(facts, facts.volumes.at(id), used_names);
+    const VolumeDecision& decision = decisions[id] =
+        decide_volume(facts, facts.volumes.at(id), used_names);
     report_volume(id, facts.volumes.at(id), decision, result.report);
     proto::Tombstone tombstone;
     tombstone.set_volume_id(id.value());
+    tombstone.mutable_dependents_check()->set_snapshots_version(UINT64_MAX);
+    tombstone.mutable_dependents_check()->set_epoch(
+        metadata::get_first_epoch(result.report.generation()).value());
     for (const auto& [host, state] : decision.obsolete_replicas) {
       result.values[metadata::get_tombstone_key(*host, ReplicaId(state->id()))] =
           metadata::encode_value(tombstone);
@@ -148,13 +154,15 @@ DecidedVolumes write_volumes(const RecoveryFacts& facts, RebuiltMetadata& result
       decided.unrecoverable_ids.insert(id);
     if (decision.outcome != VolumeDecision::Outcome::kRestored) continue;
     const proto::VolumeRecord& record = decision.record;
-    write_record(facts, record, result);
     used_names.insert(record.name());
     decided.restored_ids.insert(id);
     for (const proto::Member& member : record.members()) decided.named_hosts.insert(member.host());
     decided.named_hosts.insert(
         {record.attachment().host(), record.successor().attachment().host()});
   }
+  mark_missing_dependents(facts, decisions);
+  for (const VolumeId id : decided.restored_ids)
+    write_record(facts, std::move(decisions.at(id).record), result);
   decided.named_hosts.erase("");
   return decided;
 }

@@ -106,6 +106,75 @@ TEST_F(RebuildTest, TakesTheNewestRecordAndDeletesOnlyTheReplicasThatItOmits) {
   EXPECT_FALSE(has_tombstone(1, 1));
 }
 
+// Volume 1 is a parent. Its clones have the ids 2, 4 and 8.
+class DependentsRebuildTest : public RebuildTest {
+ protected:
+  static proto::VersionedRecord make_parent(uint64_t digest) {
+    proto::VersionedRecord copy = make_record(1, 10);
+    copy.mutable_record()->set_snapshots_version(digest);
+    proto::Snapshot& snapshot = *copy.mutable_record()->add_snapshots();
+    snapshot.set_id(9);
+    snapshot.set_dependents_digest(digest);
+    return copy;
+  }
+  static proto::VersionedRecord make_clone(uint64_t id) {
+    proto::VersionedRecord copy = make_record(id, 10, {2, 3, 4});
+    copy.mutable_record()->set_name(fmt::format("clone{}", id));
+    copy.mutable_record()->mutable_lineage()->add_ancestors()->set_snapshot_id(9);
+    return copy;
+  }
+  uint64_t rebuild_missing_digest() {
+    rebuild();
+    return get_record(1).snapshots(0).missing_dependents_digest();
+  }
+};
+
+TEST_F(DependentsRebuildTest, MarksClonesAsMissingUntilTheyAreFoundOrGivenUp) {
+  add_replicas(make_parent(2U | 4U | 8U));
+  add_replicas(make_clone(2));
+  declarations.accepted_volumes = {"db"};
+  EXPECT_EQ(rebuild_missing_digest(), 4U | 8U);
+
+  etcd[metadata::get_volume_key(VolumeId(1))] = {.value = metadata::encode_value(get_record(1)),
+                                                 .revision = 5};
+  EXPECT_EQ(rebuild_missing_digest(), 0);
+  declarations.accepted_volumes = {};
+  add_replicas(make_clone(4));
+  EXPECT_EQ(rebuild_missing_digest(), 8);
+  add_replicas(make_clone(8));
+  EXPECT_EQ(rebuild_missing_digest(), 0);
+}
+
+TEST_F(DependentsRebuildTest, DigestThatLagsOneCloneOrAnIntactEtcdMarksNothing) {
+  add_replicas(make_parent(2));
+  add_replicas(make_clone(2));
+  add_replicas(make_clone(4));
+  EXPECT_EQ(rebuild_missing_digest(), 0);
+  add_replicas(make_clone(8));
+  add_keys(etcd, make_parent(2));
+  EXPECT_EQ(rebuild_missing_digest(), 0);
+}
+
+TEST_F(DependentsRebuildTest, RolledBackEtcdDoesNotAccountForALaterClone) {
+  add_keys(etcd, make_parent(2));
+  add_replicas(make_parent(2U | 4U));
+  add_replicas(make_clone(2));
+  EXPECT_EQ(rebuild_missing_digest(), 4);
+}
+
+TEST_F(DependentsRebuildTest, KeepsTheReplicasOfARefusedDeletionAlsoWithoutProof) {
+  const Transaction::Put deletion = metadata::make_deletion_put(VolumeId(1), 11);
+  etcd[deletion.key] = {deletion.key, deletion.value, 11};
+  add_replicas(make_parent(2));
+  rebuild();
+  EXPECT_EQ(result.report.volume_count(), 1);
+
+  for (const char* host : {"host1", "host2"}) inventories.erase(host);
+  rebuild();
+  EXPECT_EQ(result.report.volume_count(), 0);
+  EXPECT_FALSE(has_tombstone(1, 0));
+}
+
 TEST_F(RebuildTest, RemovesASingleDeletedMemberIfThreeOthersRemain) {
   const auto delete_replica = [&](uint64_t volume_id, int host_index) {
     inventories[get_host_name(host_index)].add_deleted_replica_ids(

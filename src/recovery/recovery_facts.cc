@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/dependents.h"
 #include "metadata/generation.h"
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
@@ -26,7 +27,7 @@ void add_snapshot(const Snapshot& snapshot, RecoveryFacts& facts) {
 
 // A recovery that lacked a tombstone has kept its member, which may have stored writes since. And a
 // former owner's delayed removal can succeed in a restored etcd, although a later epoch relies on
-// that member.
+// that member. A tombstone that a replica refuses is from a deletion that has overlooked a clone.
 void mark_superseded_tombstones(const proto::VersionedRecord& copy, bool is_from_replica,
                                 RecoveryFacts& facts) {
   const auto is_etcd_behind = [&] {
@@ -39,6 +40,9 @@ void mark_superseded_tombstones(const proto::VersionedRecord& copy, bool is_from
         metadata::get_tombstone_key(member.host(), ReplicaId(member.replica_id())));
     if (found == facts.tombstones.end()) continue;
     TombstoneFacts& tombstone = found->second;
+    const auto value = metadata::decode_value<proto::Tombstone>(tombstone.entry);
+    tombstone.is_superseded |=
+        is_from_replica && value.ok() && metadata::has_unchecked_dependents(copy.record(), *value);
     tombstone.is_superseded |= metadata::get_generation(tombstone.entry.revision) <
                                    metadata::get_generation(copy.revision()) ||
                                (is_from_replica && is_etcd_behind());
@@ -151,6 +155,16 @@ void collect_hosts(RecoveryFacts& facts) {
   }
 }
 
+// Members with dependents refuse a deletion that has overlooked one. After any other deletion that
+// has succeeded, all but two members have a deletion marker.
+bool has_refused_deletion(const SurveyScope& scope, const Remains& volume) {
+  const proto::VolumeRecord& record = volume.get_newest_copy().record();
+  const auto lacks_marker = [&](const auto& member) { return !scope.has_deletion_marker(member); };
+  return metadata::has_dependents(record) && !volume.get_replicas().empty() &&
+         !scope.find_missing_data_proof(volume.get_newest_copy()) &&
+         std::ranges::count_if(record.members(), lacks_marker) >= kCopyCount;
+}
+
 }  // namespace
 
 bool RecoveryFacts::has_tombstone(const std::string& host, uint64_t replica_id) const {
@@ -171,6 +185,10 @@ RecoveryFacts collect_recovery_facts(const Snapshot& etcd, const Snapshot& backu
                    find_last_volume_revision(etcd) < facts.backup_revision;
   collect_volumes(facts);
   collect_hosts(facts);
+  std::erase_if(facts.deletions, [&](const auto& entry) {
+    return facts.volumes.contains(entry.first) &&
+           has_refused_deletion(facts.scope, facts.volumes.at(entry.first));
+  });
   facts.last_generation = find_last_generation(facts);
   return facts;
 }

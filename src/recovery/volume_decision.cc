@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/dependents.h"
 #include "metadata/generation.h"
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
@@ -146,8 +147,9 @@ VolumeDecision decide_volume(const RecoveryFacts& facts, const Remains& volume,
     decision.outcome = kUnknown;
   } else if (facts.deletions.contains(VolumeId(record.id()))) {
     decision.outcome = kDeleted;
-    // Three unsurveyed members may have served it since a recovery that lacked the deletion.
-    if (count_unsurveyed_hosts(facts, record) < kCopyCount)
+    // Three unsurveyed members may have served it since a recovery that lacked the deletion. A
+    // single one may complete the proof that the members have refused it.
+    if (count_unsurveyed_hosts(facts, record) < (metadata::has_dependents(record) ? 1 : kCopyCount))
       decision.obsolete_replicas = volume.get_replicas();
   } else if (volume.get_replicas().empty()) {
     decision.outcome = decide_volume_without_replicas(facts, record, !missing_proof, is_name_used);

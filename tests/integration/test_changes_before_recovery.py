@@ -29,7 +29,8 @@ def create_detached_volume(cluster):
 @pytest.mark.parametrize("verb", COMMANDS)
 def test_command_fails_while_only_etcd_has_its_change(cluster, verb):
     volume = create_detached_volume(cluster)
-    cluster.kill(*list_member_hosts(volume))
+    # A deletion does not begin without an answer.
+    cluster.kill(*list_member_hosts(volume)[1 if verb == "delete" else 0:])
     with pytest.raises(CommandError, match="a loss of etcd's data may undo that"):
         volume.run(verb, COMMANDS[verb])
 
@@ -37,6 +38,8 @@ def test_command_fails_while_only_etcd_has_its_change(cluster, verb):
 def test_forced_deletion_needs_no_host(cluster):
     volume = create_detached_volume(cluster)
     cluster.kill(*list_member_hosts(volume))
+    with pytest.raises(CommandError, match="do not confirm that etcd has its current record"):
+        volume.run("delete")
     volume.run("delete", "--force")
 
 

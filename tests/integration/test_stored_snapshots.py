@@ -1,13 +1,20 @@
 """Each archive holds a release's crashed cluster with snapshots and a clone, and their streams."""
 
+import base64
+import json
+import re
+
 import pytest
 
 from tests.integration.test_partial_recovery import recover_metadata, replace_etcd
+from tests.integration.test_recovery import wait_until_frozen
 from tests.integration.test_snapshot_streams import receive_snapshot, send_snapshot
 from tests.integration.test_snapshots import check_snapshots
 from tests.integration.test_stored_clusters import StoredVolume, stored_cluster  # noqa: F401
 from tests.support.cluster import MIB, REPOSITORY_DIRECTORY
+from tests.support.etcd import run_dev_etcdctl
 from tests.support.guest import Guest
+from tests.support.waiting import wait_until
 
 ARCHIVES = sorted((REPOSITORY_DIRECTORY / "tests/stored_clusters/snapshots").iterdir())
 
@@ -55,6 +62,36 @@ def test_stored_backup_recovers_snapshots_and_the_clone(stored_cluster):  # noqa
     replace_etcd(stored_cluster)
     recover_metadata(stored_cluster,
                      options=f"--backup {stored_cluster.directory}/expected/metadata")
+    check_stored_contents(stored_cluster)
+
+
+def test_stored_clone_protects_its_parent_from_an_unchecked_deletion(stored_cluster):  # noqa: F811
+    def run_etcdctl(command, input_text=None):
+        result = run_dev_etcdctl(stored_cluster, "placement", command, input_text)
+        result.check_returncode()
+        return result.stdout
+
+    def read_value(key):
+        entries = json.loads(run_etcdctl(f"get /remora/v1/{key} --write-out json"))["kvs"]
+        return base64.b64decode(entries[0]["value"])
+
+    parent_id, clone_id = (read_value(f"names/{name}")[-8:] for name in ("db", "clone"))
+    record_key = f"volumes/{parent_id[::-1].hex()}"
+    # The digest of a single clone is its id. The label returns once members have stored the record.
+    wait_until(lambda: clone_id in read_value(record_key), description="the digest")
+    parent = StoredVolume(stored_cluster, "db")
+    parent.wait_until_converged()
+    parent.run("label", "state=protected")
+    members = re.findall(rb"(?s)\x09(.{8})\x12\x05(host\d)", read_value(record_key))
+    # As in version 0.4.1, whose tombstones name no check of the dependents.
+    stored_cluster.kill("placement")
+    run_etcdctl(f"del /remora/v1/{record_key}")
+    for replica_id, host in members:
+        run_etcdctl(f"put /remora/v1/orders/{host.decode()}/tombstones/{replica_id[::-1].hex()}",
+                    "\x01" + 7 * "\0")
+    wait_until_frozen(stored_cluster, members[0][1].decode())
+    stored_cluster.restart("placement")
+    recover_metadata(stored_cluster)
     check_stored_contents(stored_cluster)
 
 

@@ -221,42 +221,49 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
   std::map<const proto::Member*, absl::Status, ByReplicaId> unconfirmed_members_;
 };
 
-// A higher version may be that of another claim or generation, which the member then replaces.
+// A higher version may be that of another claim or generation, which the member then replaces. A
+// deleted member no longer knows its version, and reports the loss of its removal when it is asked
+// to store the record. One that was never created has stored no change.
 void check_member_for_lost_snapshots(Context context, const VersionedVolume& volume,
-                                     const proto::Member& member,
+                                     const proto::Member& member, Duration timeout,
                                      Callback<void(bool has_answered, bool has_lost)> done) {
   proto::InspectReplicaRequest request;
   *request.mutable_replica() = metadata::make_replica_address(VolumeId(volume.record.id()), member);
+  request.set_reports_deletion(true);
   auto handle_report = [context, request, host = member.host(), revision = volume.revision,
                         version = volume.record.snapshots_version(),
                         done = std::move(done)](const auto& response) mutable {
-    if (!response.ok() || response->report().snapshots_version() <= version)
-      return done(response.ok(), false);
+    if (!response.ok()) return done(absl::IsNotFound(response.status()), false);
+    const bool is_deleted = response->is_deleted();
+    if (!is_deleted && response->report().snapshots_version() <= version) return done(true, false);
+    request.clear_reports_deletion();
     request.set_required_revision(revision);
     context.monitor.call_host(host, rpc::kInspectReplica, request, kOptionalCallTimeout,
-                              [done = std::move(done)](const auto& confirmation) mutable {
-                                done(true, !confirmation.ok());
+                              [is_deleted, done = std::move(done)](const auto& result) mutable {
+                                done(!is_deleted, !is_deleted && !result.ok());
                               });
   };
-  context.monitor.call_host(member.host(), rpc::kInspectReplica, request, kOptionalCallTimeout,
+  context.monitor.call_host(member.host(), rpc::kInspectReplica, request, timeout,
                             std::move(handle_report));
 }
 
 }  // namespace
 
-void check_for_lost_snapshots(Context context, const VersionedVolume& volume, StatusCallback done) {
+void check_for_lost_snapshots(Context context, const VersionedVolume& volume, bool is_forced,
+                              StatusCallback done) {
   // A recovery has replaced the history of such a record, and no member stores it.
   if (volume.record.has_missing_proof()) return done(absl::OkStatus());
   struct State {
     int pending_count;
-    int unanswered_count;
     StatusCallback done;
+    std::multiset<std::string> unanswered_hosts{};
   };
-  const int member_count = volume.record.members_size();
-  const auto state = std::make_shared<State>(State{member_count, member_count, std::move(done)});
-  if (member_count == 0) return state->done(absl::OkStatus());
+  const auto state = std::make_shared<State>(State{volume.record.members_size(), std::move(done)});
+  if (state->pending_count == 0) return state->done(absl::OkStatus());
+  for (const proto::Member& member : volume.record.members())
+    state->unanswered_hosts.insert(member.host());
   for (const proto::Member& member : volume.record.members()) {
-    auto handle_result = [state, name = volume.record.name(), host = member.host()](
+    auto handle_result = [state, is_forced, name = volume.record.name(), host = member.host()](
                              bool has_answered, bool has_lost) {
       if (!state->done) return;
       if (has_lost) {
@@ -265,12 +272,19 @@ void check_for_lost_snapshots(Context context, const VersionedVolume& volume, St
                         "lost; repeat the command, and run `remora metadata recover` if it says so",
                         host, name)));
       }
-      state->unanswered_count -= has_answered ? 1 : 0;
+      if (has_answered) state->unanswered_hosts.extract(host);
       // Three members store each confirmed change.
-      if (--state->pending_count == 0 || state->unanswered_count < kCopyCount)
-        std::exchange(state->done, {})(absl::OkStatus());
+      const bool is_proven = std::ssize(state->unanswered_hosts) < kCopyCount;
+      if (--state->pending_count > 0 && !is_proven) return;
+      if (is_proven || is_forced) return std::exchange(state->done, {})(absl::OkStatus());
+      std::exchange(state->done, {})(absl::FailedPreconditionError(
+          fmt::format("the members of volume '{}' on {} do not confirm that etcd has its current "
+                      "record; start those hosts, or pass --force",
+                      name, fmt::join(state->unanswered_hosts, ", "))));
     };
-    check_member_for_lost_snapshots(context, volume, member, std::move(handle_result));
+    check_member_for_lost_snapshots(context, volume, member,
+                                    is_forced ? kOptionalCallTimeout : kBaseTimeout,
+                                    std::move(handle_result));
   }
 }
 

@@ -23,8 +23,9 @@ void confirm_change(Context context, const Lifetime& lifetime, VersionedVolume v
                     ChangeKind kind, StatusCallback done);
 
 // Fails with kFailedPrecondition if a member has a change to the snapshots that `volume` lacks,
-// after a rollback of etcd. Unlike kSnapshotsBase it needs no quorum, so it proves nothing if three
-// members are silent.
-void check_for_lost_snapshots(Context context, const VersionedVolume& volume, StatusCallback done);
+// after a rollback of etcd. Unless `is_forced`, it also fails if three members do not answer, since
+// they may have such a change. Unlike kSnapshotsBase it creates no replica.
+void check_for_lost_snapshots(Context context, const VersionedVolume& volume, bool is_forced,
+                              StatusCallback done);
 
 }  // namespace remora::placement

@@ -30,10 +30,12 @@ absl::StatusOr<proto::VolumeRecord> make_clone_record(proto::VolumeRecord record
 
 class CloneCreation : public std::enable_shared_from_this<CloneCreation> {
  public:
-  CloneCreation(Context context, const Lifetime& lifetime, proto::CreateVolumeRequest request,
-                proto::VolumeRecord record, CommandDeadline deadline, VolumeCallback done)
+  CloneCreation(Context context, const Lifetime& lifetime, DependentsWriter& dependents,
+                proto::CreateVolumeRequest request, proto::VolumeRecord record,
+                CommandDeadline deadline, VolumeCallback done)
       : context_(context),
         lifetime_(lifetime),
+        dependents_(dependents),
         request_(std::move(request)),
         record_(std::move(record)),
         deadline_(deadline),
@@ -72,35 +74,26 @@ class CloneCreation : public std::enable_shared_from_this<CloneCreation> {
         }));
   }
 
-  // The first clone raises the parent's `snapshots_version`. So a deletion cannot prove a record
-  // from before it, which a rollback of etcd may bring back without the clone's key.
   void send_transaction(const std::vector<KeyValue>& siblings) {
-    const bool is_first_clone = siblings.empty();
     Transaction transaction = metadata::make_volume_transaction({}, &clone_);
-    transaction.conditions.push_back(
-        {metadata::get_volume_key(VolumeId(parent_.record.id())), parent_.revision});
-    if (is_first_clone) {
+    if (siblings.empty()) {
       proto::VolumeRecord next = parent_.record;
       next.set_snapshots_version(next.snapshots_version() + 1);
-      std::ranges::move(metadata::make_volume_transaction(parent_, &next).puts,
-                        std::back_inserter(transaction.puts));
-      parent_.record = std::move(next);
+      Transaction swap = metadata::make_volume_transaction(parent_, &next);
+      transaction.conditions.push_back(swap.conditions.at(0));
+      std::ranges::move(swap.puts, std::back_inserter(transaction.puts));
     } else {
       transaction.conditions.push_back({siblings.front().key, siblings.front().revision});
     }
     context_.tokens.execute_transaction(
         deadline_, std::move(transaction),
-        [self = shared_from_this(),
-         is_first_clone](const absl::StatusOr<TransactionResult>& result) {
+        [self = shared_from_this()](const absl::StatusOr<TransactionResult>& result) {
           if (!result.ok()) {
             return self->done_(absl::UnknownError(
                 fmt::format("volume '{}' may or may not have been created: {}", self->clone_.name(),
                             format_status(result.status()))));
           }
-          if (result->is_applied) {
-            return is_first_clone ? self->confirm_parent(result->revision)
-                                  : self->confirm_clone(result->revision);
-          }
+          if (result->is_applied) return self->confirm_clone(result->revision);
           result->current.at(1).revision == 0 ? self->read_parent() : self->fail_as_duplicate();
         });
   }
@@ -109,24 +102,30 @@ class CloneCreation : public std::enable_shared_from_this<CloneCreation> {
     done_(absl::AlreadyExistsError(fmt::format("volume '{}' already exists", record_.name())));
   }
 
-  void confirm_parent(Revision revision) {
-    confirm_change(context_, lifetime_, {parent_.record, revision}, ChangeKind::kSnapshots,
-                   [self = shared_from_this(), revision](const absl::Status& status) {
-                     status.ok() ? self->confirm_clone(revision) : self->done_(status);
-                   });
-  }
-
   void confirm_clone(Revision revision) {
     const VersionedVolume clone{clone_, revision};
     context_.catalog.merge_volume(clone);
     confirm_change(context_, lifetime_, clone, ChangeKind::kSettings,
                    [self = shared_from_this(), clone](const absl::Status& status) {
-                     status.ok() ? self->done_(clone) : self->done_(status);
+                     status.ok() ? self->protect_parent(clone) : self->done_(status);
                    });
+  }
+
+  // The parent's volume is a dependent of the earlier ancestors already.
+  void protect_parent(const VersionedVolume& clone) {
+    dependents_.store_dependents(
+        VolumeId(parent_.record.id()), clone.revision,
+        [self = shared_from_this(), clone](const absl::Status& status) {
+          if (status.ok()) return self->done_(clone);
+          self->done_(absl::UnknownError(fmt::format(
+              "volume '{}' was created, but the hosts of '{}' have not stored it as a clone: {}",
+              clone.record.name(), self->parent_.record.name(), std::string(status.message()))));
+        });
   }
 
   Context context_;
   const Lifetime& lifetime_;
+  DependentsWriter& dependents_;
   const proto::CreateVolumeRequest request_;
   const proto::VolumeRecord record_;
   const CommandDeadline deadline_;
@@ -136,33 +135,65 @@ class CloneCreation : public std::enable_shared_from_this<CloneCreation> {
   proto::VolumeRecord clone_;
 };
 
+absl::Status make_dependent_error(const proto::Ancestor& snapshot, const std::string& clone_name) {
+  return absl::FailedPreconditionError(
+      fmt::format("snapshot '{}' has clones, such as '{}'; delete each, or flatten it and delete "
+                  "its earlier snapshots",
+                  snapshot.name(), clone_name));
+}
+
+// Reads the cached dependents above `previous_id`. Only a direct clone has a key, and a flatten of
+// version 0.5.0 could release a parent that an indirect one needs.
+void check_cached_dependents(Context context, const proto::Ancestor& snapshot, uint64_t previous_id,
+                             StatusCallback done) {
+  const uint64_t id =
+      context.catalog.get_dependents().find_next_dependent(snapshot.snapshot_id(), previous_id);
+  if (id == 0) return done(absl::OkStatus());
+  context.catalog.read_volume(VolumeId(id), [=, done = std::move(done)](const auto& clone) mutable {
+    if (!clone.ok() && !absl::IsNotFound(clone.status())) return done(clone.status());
+    if (clone.ok() && metadata::find_required_parent(clone->record) != nullptr)
+      return done(make_dependent_error(snapshot, clone->record.name()));
+    check_cached_dependents(context, snapshot, id, std::move(done));
+  });
+}
+
 // Checks the last of `snapshots` first.
 void check_have_no_clones(Context context, const Lifetime& lifetime,
                           std::vector<proto::Ancestor> snapshots, StatusCallback done) {
   if (snapshots.empty()) return done(absl::OkStatus());
-  const std::string prefix =
-      metadata::get_clone_prefix(snapshots.back().volume_id(), snapshots.back().snapshot_id());
-  auto check_keys = [context, &lifetime, snapshots = std::move(snapshots)](
-                        const std::vector<KeyValue>& clones, StatusCallback done) mutable {
-    if (!clones.empty()) {
-      return done(absl::FailedPreconditionError(
-          fmt::format("snapshot '{}' has clones, such as '{}'; delete each, or flatten it and "
-                      "delete its earlier snapshots",
-                      snapshots.back().name(), clones.front().value)));
-    }
-    snapshots.pop_back();
+  const proto::Ancestor snapshot = std::move(snapshots.back());
+  snapshots.pop_back();
+  StatusCallback check_others = [context, &lifetime, snapshots = std::move(snapshots),
+                                 done = std::move(done)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
     check_have_no_clones(context, lifetime, std::move(snapshots), std::move(done));
   };
+  auto check_keys = [=](const std::vector<KeyValue>& clones, StatusCallback done) {
+    if (!clones.empty()) return done(make_dependent_error(snapshot, clones.front().value));
+    check_cached_dependents(context, snapshot, 0, std::move(done));
+  };
+  const std::string prefix =
+      metadata::get_clone_prefix(snapshot.volume_id(), snapshot.snapshot_id());
   context.store.read_page(prefix, prefix, 1,
-                          lifetime.guard(on_success(std::move(done), std::move(check_keys))));
+                          lifetime.guard(on_success(std::move(check_others), check_keys)));
+}
+
+absl::Status make_missing_dependents_error(const proto::VolumeRecord& record,
+                                           const proto::Snapshot& snapshot) {
+  return absl::FailedPreconditionError(fmt::format(
+      "snapshot '{}' had clones that the last `remora metadata recover` did not find; start all "
+      "hosts and repeat the recovery, with `--accept-unproven {}` if those clones are gone for "
+      "good",
+      metadata::format_snapshot_name(record.name(), snapshot.name()), record.name()));
 }
 
 }  // namespace
 
-void create_clone(Context context, const Lifetime& lifetime,
+void create_clone(Context context, const Lifetime& lifetime, DependentsWriter& dependents,
                   const proto::CreateVolumeRequest& request, const proto::VolumeRecord& record,
                   CommandDeadline deadline, VolumeCallback done) {
-  std::make_shared<CloneCreation>(context, lifetime, request, record, deadline, std::move(done))
+  std::make_shared<CloneCreation>(context, lifetime, dependents, request, record, deadline,
+                                  std::move(done))
       ->read_parent();
 }
 
@@ -173,8 +204,10 @@ void make_clone_safe_transaction(Context context, const Lifetime& lifetime,
   std::vector<proto::Ancestor> snapshots;
   for (const proto::Snapshot& snapshot : volume.record.snapshots()) {
     const auto* kept = next != nullptr ? metadata::find_snapshot(*next, snapshot.id()) : nullptr;
-    if (snapshot.deletion_id() == 0 && (kept == nullptr || kept->deletion_id() != 0))
-      snapshots.push_back(metadata::make_ancestor(volume.record, snapshot));
+    if (snapshot.deletion_id() != 0 || (kept != nullptr && kept->deletion_id() == 0)) continue;
+    if (snapshot.missing_dependents_digest() != 0)
+      return done(make_missing_dependents_error(volume.record, snapshot));
+    snapshots.push_back(metadata::make_ancestor(volume.record, snapshot));
   }
   if (snapshots.empty()) return done(std::move(transaction));
   auto check_clones = [=, &lifetime](const KeyValue& generation,

@@ -1,17 +1,18 @@
 // The transactions that add a clone, or delete what a clone may need. Of two that race, one fails:
-// both compare the parent's record, which a deletion and a snapshot's first clone change. A later
-// clone leaves that record alone, and instead requires that another clone still exists.
+// a deletion and a snapshot's first clone both compare and rewrite the parent's record. A later
+// clone instead requires that another clone still exists.
 #pragma once
 
 #include "placement/commands/command_limits.h"
+#include "placement/commands/dependents_writer.h"
 #include "placement/control/context.h"
 #include "proto/admin.pb.h"
 
 namespace remora::placement {
 
 // Creates `record`, which lacks its size and lineage, as a clone of `request.parent()`. Succeeds
-// once hosts have stored both records, so that a recovery of the metadata keeps them.
-void create_clone(Context context, const Lifetime& lifetime,
+// once hosts have stored its record, and the parent's hosts have stored it as a dependent.
+void create_clone(Context context, const Lifetime& lifetime, DependentsWriter& dependents,
                   const proto::CreateVolumeRequest& request, const proto::VolumeRecord& record,
                   CommandDeadline deadline, ResultCallback<VersionedVolume> done);
 

@@ -116,6 +116,7 @@ void SnapshotCommands::delete_snapshot(const proto::SnapshotRequest& request,
                       record.name(), marked->name()));
     }
     if (marked->deletion_id() == 0) marked->set_deletion_id(id);
+    marked->clear_dependents_digest();  // The swap is refused if the snapshot has a dependent.
     *metadata::find_mutable_snapshot(record, marked->id()) = *marked;
     return absl::OkStatus();
   };

@@ -129,7 +129,7 @@ void VolumeCommands::clone_volume(const proto::CreateVolumeRequest& request,
                           const std::vector<Addition>& members, StatusReply done) {
     const proto::VolumeRecord record = make_record(context_, request, members);
     context_.hosts.count_members(record, 1);  // So that concurrent creations choose other hosts.
-    create_clone(context_, lifetime_, request, record, deadline,
+    create_clone(context_, lifetime_, dependents_, request, record, deadline,
                  [this, record, done = std::move(done)](const auto& clone) mutable {
                    context_.hosts.count_members(record, -1);
                    clone.ok() ? reply_to_creation(*clone, std::move(done)) : done(clone.status());
@@ -254,7 +254,7 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
               if (!status.ok()) return done(status);
               execute_deletion(*current, deletion, std::move(done));
             });
-        check_for_lost_snapshots(context_, *current, delete_if_unserved);
+        check_for_lost_snapshots(context_, *current, deletion.is_forced, delete_if_unserved);
         const auto salvage = salvages_.find(VolumeId(record.id()));
         if (!deletion.is_forced || salvage == salvages_.end() ||
             salvage->second.opened_epoch != record.opened_epoch())

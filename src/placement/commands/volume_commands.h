@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "placement/commands/command_limits.h"
+#include "placement/commands/dependents_writer.h"
 #include "placement/commands/volume_verification.h"
 #include "placement/control/context.h"
 #include "placement/control/reconciler.h"
@@ -21,8 +22,8 @@ class VolumeCommands {
   using StatusReply = ResultCallback<proto::VolumeStatus>;
   using EmptyCallback = ResultCallback<proto::Empty>;
 
-  VolumeCommands(Context context, Reconciler& reconciler)
-      : context_(context), reconciler_(reconciler) {}
+  VolumeCommands(Context context, Reconciler& reconciler, DependentsWriter& dependents)
+      : context_(context), reconciler_(reconciler), dependents_(dependents) {}
 
   // Writes only the record. Hosts create the replicas at the first attachment.
   void create_volume(const proto::CreateVolumeRequest& request, const CommandLimits& limits,
@@ -81,6 +82,7 @@ class VolumeCommands {
   ReadLimiter verification_limiter_{context_.loop};
   RunningVerifications verifications_;
   Reconciler& reconciler_;
+  DependentsWriter& dependents_;
   Revision last_deletion_revision_ = 0;   // May be outdated; a creation then learns it and retries.
   std::map<VolumeId, Salvage> salvages_;  // The last one of each volume.
   Lifetime lifetime_;

@@ -64,7 +64,7 @@ void CommandTokens::send_grant(const std::shared_ptr<Slot>& slot, StatusCallback
                         grant_token(slot, std::move(done));
                       }));
   };
-  store_.execute(metadata::make_token_grant(slot->token),
+  store_.execute(metadata::make_token_grant(slot->token, get_lease_()),
                  lifetime_.guard(std::move(handle_result)));
 }
 

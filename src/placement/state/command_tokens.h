@@ -14,13 +14,14 @@ namespace remora::placement {
 // the end of the term ends the tokens.
 class CommandTokens {
  public:
-  // The callbacks are LeaderElection's get_key_revision() and get_leased_revision().
+  // The callbacks are LeaderElection's get_key_revision(), get_leased_revision() and get_lease().
   CommandTokens(EventLoop& loop, KeyValueStore& store, Callback<Revision()> get_leader_revision,
-                Callback<Revision()> get_leased_revision)
+                Callback<Revision()> get_leased_revision, Callback<LeaseId()> get_lease)
       : loop_(loop),
         store_(store),
         get_leader_revision_(std::move(get_leader_revision)),
-        get_leased_revision_(std::move(get_leased_revision)) {}
+        get_leased_revision_(std::move(get_leased_revision)),
+        get_lease_(std::move(get_lease)) {}
 
   // Calls send(token, reply), unless etcd grants no token before `deadline`. `done` receives what
   // `reply` does, but an error only after an attempt to revoke the token.
@@ -78,6 +79,7 @@ class CommandTokens {
   KeyValueStore& store_;
   Callback<Revision()> get_leader_revision_;
   Callback<Revision()> get_leased_revision_;
+  Callback<LeaseId()> get_lease_;
   std::vector<std::shared_ptr<Slot>> slots_;           // By index. Null if free.
   std::map<size_t, proto::CommandToken> idle_tokens_;  // Still valid, by free index.
   Lifetime lifetime_;

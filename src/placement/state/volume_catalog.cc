@@ -27,6 +27,7 @@ VolumeCatalog::VolumeCatalog(KeyValueStore& store, HostTable& hosts,
             }
             if (current != nullptr) add_to_indexes(*current);
             on_change_(id);
+            notify_ancestors(previous, current);
           },
           std::move(on_cache_update)) {}
 
@@ -130,6 +131,19 @@ int VolumeCatalog::count_clones(uint64_t snapshot_id) const {
   return clone_counts_.contains(snapshot_id) ? clone_counts_.at(snapshot_id) : 0;
 }
 
+void VolumeCatalog::notify_ancestors(const VersionedVolume* previous,
+                                     const VersionedVolume* current) {
+  const auto is_dependent = [](const VersionedVolume* volume) {
+    return volume != nullptr && !metadata::get_required_ancestors(volume->record).empty();
+  };
+  if (is_dependent(previous) == is_dependent(current)) return;
+  const proto::VolumeRecord& record = (is_dependent(current) ? current : previous)->record;
+  for (const proto::Ancestor& ancestor : record.lineage().ancestors()) {
+    if (volume_by_id_.contains(VolumeId(ancestor.volume_id())))
+      on_change_(VolumeId(ancestor.volume_id()));
+  }
+}
+
 void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   const VolumeId id(volume.record.id());
   volume_by_id_[id] = &volume;
@@ -147,6 +161,7 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   if (volume.record.has_predecessor()) {
     volumes_by_source_[volume.record.predecessor().attachment().host()][id] = &volume.record;
   }
+  dependents_.add_volume(volume.record);
   snapshot_count_ += volume.record.snapshots_size();
   if (const auto* parent = metadata::find_required_parent(volume.record)) {
     ++clone_count_;
@@ -161,6 +176,7 @@ void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
   const VolumeId id(record.id());
   volume_by_id_.erase(id);
   reserved_sector_count_ -= metadata::compute_reserved_bytes(record) / kSectorBytes;
+  dependents_.remove_volume(record);
   snapshot_count_ -= record.snapshots_size();
   if (const auto* parent = metadata::find_required_parent(record)) {
     --clone_count_;

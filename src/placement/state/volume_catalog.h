@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "metadata/dependents.h"
 #include "metadata/record_cache.h"
 #include "metadata/volume_records.h"
 #include "placement/state/clone_index.h"
@@ -23,11 +24,13 @@ class VolumeCatalog {
  public:
   using VolumeIndex = absl::btree_map<VolumeId, const proto::VolumeRecord*>;
 
-  // `on_change` runs after a record was created, changed or deleted.
+  // `on_change` runs after a record was created, changed or deleted, or its volume has gained or
+  // lost a dependent.
   VolumeCatalog(KeyValueStore& store, HostTable& hosts, Callback<void(VolumeId)> on_change,
                 Callback<void()> on_cache_update);
 
   bool is_loaded() const { return records_.is_loaded(); }
+  Revision get_watched_revision() const { return records_.get_watched_revision(); }
 
   // These six use only the cache. Results are valid until control returns to the event loop.
   const VersionedVolume* find_volume(VolumeId volume) const;
@@ -50,6 +53,7 @@ class VolumeCatalog {
   // Returns the number of cached volumes that require the snapshot as their parent.
   int count_clones(uint64_t snapshot_id) const;
   // Of all cached volumes.
+  const metadata::DependentIndex& get_dependents() const { return dependents_; }
   int get_snapshot_count() const { return snapshot_count_; }
   int get_clone_count() const { return clone_count_; }
 
@@ -74,6 +78,7 @@ class VolumeCatalog {
   };
 
   void read_through_name_key(const std::string& name, ResultCallback<VersionedVolume> done);
+  void notify_ancestors(const VersionedVolume* previous, const VersionedVolume* current);
   void add_to_indexes(const VersionedVolume& volume);
   void remove_from_indexes(const proto::VolumeRecord& record);
 
@@ -88,6 +93,7 @@ class VolumeCatalog {
   absl::flat_hash_map<std::string, VolumeIndex> volumes_by_vm_;  // By the attachment's UUID.
   std::map<VolumeId, DirectDestination> direct_destinations_;    // Until a later epoch is recorded.
   std::map<uint64_t, int> clone_counts_;                         // By snapshot id.
+  metadata::DependentIndex dependents_;
   uint64_t reserved_sector_count_ = 0;
   int snapshot_count_ = 0;
   int clone_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/dependents.h"
 #include "metadata/encoding.h"
 #include "metadata/generation.h"
 #include "metadata/keys.h"
@@ -335,6 +336,18 @@ bool MemberService::reuse_removed_replica(ReplicaId new_id, const metadata::Vers
 
 void MemberService::handle_tombstone(ReplicaId id, const proto::Tombstone& tombstone,
                                      Revision revision, StatusCallback done) {
+  if (members_.contains(id)) {
+    const Replica& replica = *context_.store.find_replica(id);
+    const proto::VolumeRecord stored = load_record(replica).record();
+    if (metadata::has_unchecked_dependents(stored, tombstone)) {
+      const std::string cause =
+          fmt::format("volume '{}' was deleted although clones need its snapshots", stored.name());
+      spdlog::error("keeping replica {:016x}: {}", id, cause);
+      host_.report_metadata_loss(VolumeId(stored.id()), /*revision=*/0, cause);
+      orphans_.add_candidate(replica);
+      return done(absl::FailedPreconditionError(cause));
+    }
+  }
   if (tombstone.deletion_revision() != 0 && members_.contains(id) &&
       context_.store.get_health().ok()) {
     write_volume_marker(context_.store, VolumeId(tombstone.volume_id()),

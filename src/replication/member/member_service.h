@@ -24,7 +24,8 @@ class MemberService {
   MemberContext& get_context() { return context_; }
   const MemberContext& get_context() const { return context_; }
   // `revision` is the tombstone's. `done` runs when the replica is durably absent, with kNotFound
-  // if the store did not have it. A removed member stays until OrphanCollector has its proof.
+  // if the store did not have it. A removed member stays until OrphanCollector has its proof. A
+  // replica with dependents that `tombstone` has not checked stays too, and freezes the metadata.
   void handle_tombstone(ReplicaId id, const proto::Tombstone& tombstone, Revision revision,
                         StatusCallback done);
   // Adds the replicas and the volumes that need an owner.

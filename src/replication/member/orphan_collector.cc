@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/dependents.h"
 #include "metadata/keys.h"
 #include "metadata/read_transaction.h"
 #include "replication/record/stored_record.h"
@@ -136,11 +137,14 @@ void OrphanCollector::collect_deletion_proofs(Candidate& candidate) {
   auto probe_members = [this, id = candidate.info.id, stored](const auto& result) {
     if (!result.ok() || result->current.at(0).revision != 0) return;
     if (!may_be_deleted_in_etcd(stored, result->current.at(1).revision)) return;
+    // The members that have obeyed a refused tombstone may not have known of the dependents.
+    if (result->current.at(2).revision != 0 && metadata::has_dependents(stored.record())) return;
     delete_if_permitted(id, stored.record(), stored.revision(), may_delete_unrecorded_replica);
   };
   host_.key_values.execute(
       metadata::make_read_transaction(
-          {metadata::get_volume_key(candidate.info.volume_id), metadata::kLastDeletionKey}),
+          {metadata::get_volume_key(candidate.info.volume_id), metadata::kLastDeletionKey,
+           metadata::get_tombstone_key(host_.host_name, candidate.info.id)}),
       lifetime_.guard(std::move(probe_members)));
 }
 

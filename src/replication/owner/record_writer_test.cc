@@ -21,8 +21,11 @@ class RecordWriterTest : public testing::TestWithParam<bool> {
     const Revision revision =
         etcd.execute(metadata::make_volume_transaction({}, &record))->revision;
     writer.emplace(host, metadata::VersionedVolume{record, revision}, [] {});
-    token.set_leader_revision(etcd.execute({.puts = {{.key = metadata::kLeaderKey}}})->revision);
-    token.set_slot_revision(etcd.execute(metadata::make_token_grant(token))->revision);
+    token.set_leader_revision(
+        etcd.execute({.puts = {{.key = metadata::kLeaderKey}, {.key = metadata::kTermKey}}})
+            ->revision);
+    token.set_slot_revision(
+        etcd.execute(metadata::make_token_grant(token, /*leader_lease=*/0))->revision);
   }
 
   static absl::Status resize_volume(proto::VolumeRecord& record) {
