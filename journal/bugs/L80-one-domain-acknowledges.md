@@ -14,6 +14,7 @@ The copy that was about to retire still voted.
 - A spare is trimmed only up to what full members in two domains or zones have, and the planner removes no member before that.
 - Every live copy counts against a spare's domain and zone, so the spare leaves when the new copy is listed.
 - A spread volume keeps a zone's only copy while it catches up. A grant may not leave the online members in one domain or zone.
+- A migration fails if its destination reaches the members of only one domain or zone. The first version missed this, so that guest's writes would have waited.
 
 **Cost.** A move into a domain with two members also moves a spare. With two zones, a `spread` volume's writes now wait while either zone is away.
 No format changes. An owner of 0.5.0 keeps the old rule.

@@ -28,6 +28,13 @@ class DomainScenarioTest : public IdleClusterFixture {
     });
   }
 
+  void partition_destination_from_other_domains() {
+    for (const auto& host : cluster->hosts) {
+      if (host->get_domain() != destination->get_domain())
+        partition_hosts({destination}, {host.get()});
+    }
+  }
+
   Host* destination = nullptr;
 };
 
@@ -37,10 +44,7 @@ TEST_P(DomainScenarioTest, OneDomainAcknowledgesNoWrite) {
   stop_placement();
   ASSERT_TRUE(write_block(*destination));
   ASSERT_TRUE(simulation->run_for(1s));
-  for (const auto& host : cluster->hosts) {
-    if (host->get_domain() != destination->get_domain())
-      partition_hosts({destination}, {host.get()});
-  }
+  partition_destination_from_other_domains();
   EXPECT_FALSE(write_block(*destination));
   get_fabric().heal_partitions();
   start_placement();
@@ -51,6 +55,17 @@ TEST_P(DomainScenarioTest, SpareLeavesTheDomainOfAPreparedDestination) {
   ASSERT_TRUE(run_command(Command::kPrepareMigration, *destination));
   ASSERT_NE(get_role(*destination), proto::ROLE_UNSPECIFIED);
   EXPECT_TRUE(cluster->run_until([&] { return count_members_in_destination_domain() == 2; }, 5s));
+}
+
+TEST_P(DomainScenarioTest, PreparationFailsIfItsDestinationReachesOneDomain) {
+  for (Host* host : list_hosts(proto::ROLE_FULL)) {
+    if (host->get_domain() == destination->get_domain())
+      ASSERT_TRUE(run_command(Command::kMigrate, *host));
+  }
+  ASSERT_TRUE(simulation->run_for(1s));
+  partition_destination_from_other_domains();
+  EXPECT_FALSE(run_command(Command::kPrepareMigration, *destination));
+  EXPECT_TRUE(write_block(get_owner()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, DomainScenarioTest, ::testing::Range<uint64_t>(1, 4));

@@ -399,6 +399,18 @@ TEST(PlannerTest, StalledVolumeHasAStepIfSparesFillEveryTarget) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_step) << "G2", "G2");
 }
 
+// Known issue G95: dead targets of earlier repairs fill the member list.
+TEST(PlannerTest, RepairHasAStepIfDeadTargetsFillTheMemberList) {
+  Scenario scenario{.hosts = "A B C:absent Y:full Z", .members = "A B C Y?", .guest = "A"};
+  for (char name = 'D'; name < 'D' + 11; ++name) {
+    scenario.hosts += fmt::format(" {}:absent", name);
+    scenario.members += fmt::format(" {}+", name);
+  }
+  const Plan plan = Inputs(scenario).make_plan();
+  EXPECT_THAT(plan.wait_reason, HasSubstr("has 15 members"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plan.has_step()) << "G95", "G95");
+}
+
 TEST(PlannerTest, AvoidsHostThatOverflowed) {
   Inputs inputs({.hosts = "A B C D E F", .members = "A B C D? F?", .guest = "E"});
   inputs.history.overflowed_hosts = {"E"};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "replication/owner/member_links.h"
 #include "replication/record/witnesses.h"
 
 namespace remora {
@@ -9,6 +10,16 @@ namespace {
 
 // A member that refuses the connection may be in a planned restart.
 constexpr Duration kProbeRetryDelay = 20ms;
+
+bool spans_domains(HostContext& host, const proto::VolumeRecord& record,
+                   const std::set<std::string>& reached_hosts) {
+  MemberLinks links(host);
+  links.update(record);
+  return links.spans_domains(links.select([&](const MemberLink& link) {
+    return reached_hosts.contains(link.member.host());
+  }),
+                             links.select([](const MemberLink&) { return true; }));
+}
 
 }  // namespace
 
@@ -47,7 +58,9 @@ bool MemberProbe::is_goal_met() const {
     if (member.is_witness()) witness_hosts.insert(member.host());
   }
   if (!has_full_member) return false;
-  if (goal_ != Goal::kSeal) return std::ssize(reached_hosts_) >= kCopyCount;
+  if (goal_ != Goal::kSeal)
+    return std::ssize(reached_hosts_) >= kCopyCount &&
+           spans_domains(host_, record_, reached_hosts_);
   const int silent_host_count = count_member_hosts(record_, [this](const proto::Member& member) {
     return is_possible_witness(record_, member) && !has_reached(member.host());
   });
