@@ -10,9 +10,13 @@
 namespace remora::nbd {
 namespace {
 
-// The memory that a valid request holds until its reply is sent.
+// A block status request can occupy its I/O thread for a millisecond, and no I/O limit counts it.
+constexpr size_t kBlockStatusCostBytes = 4 * kMiB;
+static_assert(kBlockStatusCostBytes >= kMaxReplyExtents * sizeof(ExtentDescriptor));
+
+// The memory that a valid request is charged for until its reply is sent.
 size_t get_buffer_bytes(const RequestHeader& header) {
-  if (header.command == Command::kBlockStatus) return kMaxReplyExtents * sizeof(ExtentDescriptor);
+  if (header.command == Command::kBlockStatus) return kBlockStatusCostBytes;
   return transfers_data(header.command) ? uint32_t{header.length_bytes} : 0;
 }
 

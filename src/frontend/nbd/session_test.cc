@@ -59,6 +59,17 @@ TEST_F(SessionTest, LimitsRequestsInFlight) {
   EXPECT_EQ(device.contents.find('\0'), kRequestCount * 512);
 }
 
+TEST_F(SessionTest, LimitsBlockStatusRequestsInFlight) {
+  device.is_paused = true;
+  for (size_t index = 0; index < kMaxRequestsInFlight; ++index)
+    client->send_request(Command::kBlockStatus, 0, 512);
+  scheduler.run_until_idle();
+  EXPECT_EQ(device.get_pending_count(), 8);
+  device.resume();
+  for (size_t index = 0; index < kMaxRequestsInFlight; ++index)
+    ASSERT_EQ(client->receive_reply().error, ErrorCode::kNone);
+}
+
 TEST_F(SessionTest, LimitsBytesInFlightAndUnsentReplies) {
   constexpr size_t kMaxReadCount = kMaxBufferedBytes / kMiB;
   server.fabric.get_options().split_probability = 0;
