@@ -9,7 +9,8 @@
 namespace remora::sim {
 namespace {
 
-constexpr size_t kMaxTransactionOperations = 128;  // etcd's default --max-txn-ops.
+constexpr size_t kMaxTransactionOperations = 128;         // etcd's default --max-txn-ops.
+constexpr size_t kMaxRequestBytes = size_t{1536} * 1024;  // etcd's default --max-request-bytes.
 
 absl::Status make_expired_lease_error(LeaseId lease) {
   return absl::NotFoundError(fmt::format("lease={} has expired", lease));
@@ -53,6 +54,14 @@ absl::Status KeyValueService::validate_transaction(const Transaction& transactio
   if (operation_count > kMaxTransactionOperations) {
     return absl::InvalidArgumentError(
         fmt::format("operation_count={} exceeds {}", operation_count, kMaxTransactionOperations));
+  }
+  size_t request_bytes = 0;
+  for (const auto& condition : transaction.conditions) request_bytes += 2 * condition.key.size();
+  for (const auto& put : transaction.puts) request_bytes += put.key.size() + put.value.size();
+  for (const std::string& key : transaction.deletes) request_bytes += key.size();
+  if (request_bytes > kMaxRequestBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("request_bytes={} exceeds {}", request_bytes, kMaxRequestBytes));
   }
   std::set<std::string_view> keys(transaction.deletes.begin(), transaction.deletes.end());
   for (const Transaction::Put& put : transaction.puts) {

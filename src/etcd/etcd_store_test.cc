@@ -10,6 +10,7 @@
 #include "etcd/test_cluster.h"
 #include "etcd_api/rpc.grpc.pb.h"
 #include "metadata/keys.h"
+#include "metadata/transaction_size.h"
 
 namespace remora {
 namespace {
@@ -178,6 +179,31 @@ TEST_F(EtcdStoreTest, WatchDeliversPaginatedSnapshotAndThenChanges) {
   EXPECT_THAT(prefix.changes,
               ElementsAre(FieldsAre("p/7", "", 0), FieldsAre("p/new", "1", revision)));
   EXPECT_EQ(prefix.snapshot_count, 1);
+}
+
+TEST(EtcdWatchTest, BoundsAPageInKeysAndInBytes) {
+  const auto compute_count = [](int key_count, size_t value_bytes) {
+    etcdserverpb::RangeResponse page;
+    while (page.kvs_size() < key_count) page.add_kvs()->set_value(std::string(value_bytes, 'r'));
+    return EtcdWatch::compute_next_key_count(page);
+  };
+  EXPECT_EQ(compute_count(1000, 400), 2000);
+  EXPECT_EQ(compute_count(16000, 400), 16000);
+  EXPECT_EQ(compute_count(1000, 16000), 524);
+  EXPECT_EQ(compute_count(1, 2 * EtcdWatch::kTargetPageBytes), 1);
+}
+
+TEST_F(EtcdStoreTest, AcceptsATransactionOfTheEstimatedMaximumSize) {
+  Transaction transaction;
+  for (int index = 0; index < 128; ++index) {
+    transaction.conditions.push_back({fmt::format("p/{}", index), 0});
+    transaction.puts.push_back({.key = transaction.conditions.back().key});
+  }
+  std::string& value = transaction.puts.back().value;
+  value.resize(metadata::kMaxRequestBytes - metadata::estimate_transaction_bytes(transaction));
+  EXPECT_EQ(client.execute(transaction).status(), absl::OkStatus());
+  value.resize(metadata::kMaxRequestBytes);
+  EXPECT_THAT(client.execute(transaction).status().ToString(), HasSubstr("too large"));
 }
 
 TEST_F(EtcdStoreTest, WatchResumesAfterRestartWithoutRepeatingChanges) {

@@ -11,8 +11,10 @@ namespace remora {
 namespace {
 
 constexpr Duration kSuspensionCheckInterval = 20s;
-// About 6 MB of volume records.
 constexpr int kMaxPageKeyCount = 16000;
+// A page that times out is requested again with fewer keys, unless it has fewer than this many.
+constexpr int kMinDividedKeyCount = 128;
+constexpr int kPageDivisor = 8;
 
 }  // namespace
 
@@ -33,30 +35,40 @@ EtcdWatch::~EtcdWatch() { client_->cancel_call(stream_id_); }
 
 void EtcdWatch::resume_watch() {
   if (delivered_revision_ == 0) {
-    read_page(prefix_, /*revision=*/0, {.is_snapshot = true});
+    read_page(prefix_, kPageKeyCount, /*revision=*/0, {.is_snapshot = true});
   } else {
     open_stream();
   }
 }
 
-void EtcdWatch::read_page(const std::string& first_key, Revision revision, WatchUpdate snapshot) {
+void EtcdWatch::read_page(const std::string& first_key, int key_count, Revision revision,
+                          WatchUpdate snapshot) {
   etcdserverpb::RangeRequest request;
   request.set_key(first_key);
   request.set_range_end(get_prefix_end(prefix_));
   request.set_revision(revision);
-  // etcd visits every remaining key for each page, so the pages double in size.
-  request.set_limit(
-      std::clamp<int64_t>(std::ssize(snapshot.changes), kPageKeyCount, kMaxPageKeyCount));
-  auto handle_result = [this, revision, snapshot = std::move(snapshot)](
+  request.set_limit(key_count);
+  auto handle_result = [this, first_key, key_count, revision, snapshot = std::move(snapshot)](
                            const absl::StatusOr<etcdserverpb::RangeResponse>& page) mutable {
     if (page.ok()) {
       handle_page(*page, revision != 0 ? revision : page->header().revision(), std::move(snapshot));
+    } else if (absl::IsDeadlineExceeded(page.status()) && key_count >= kMinDividedKeyCount) {
+      // Its values may be far larger than the previous page's. A new snapshot would repeat it.
+      read_page(first_key, key_count / kPageDivisor, revision, std::move(snapshot));
     } else {
       schedule_retry(page.status());
     }
   };
   client_->call(&etcdserverpb::KV::Stub::PrepareAsyncRange, std::move(request),
                 attempt_lifetime_.guard(std::move(handle_result)));
+}
+
+// etcd visits every remaining key for each page, so the pages double up to their limits.
+int EtcdWatch::compute_next_key_count(const etcdserverpb::RangeResponse& page) {
+  const size_t key_count = page.kvs().size();
+  const size_t fitting_count = kTargetPageBytes * key_count / page.ByteSizeLong();
+  return static_cast<int>(
+      std::clamp<size_t>(std::min(2 * key_count, fitting_count), 1, kMaxPageKeyCount));
 }
 
 void EtcdWatch::handle_page(const etcdserverpb::RangeResponse& page, Revision revision,
@@ -66,7 +78,7 @@ void EtcdWatch::handle_page(const etcdserverpb::RangeResponse& page, Revision re
   }
   if (page.more()) {
     const std::string next_key = snapshot.changes.back().key + '\0';
-    read_page(next_key, revision, std::move(snapshot));
+    read_page(next_key, compute_next_key_count(page), revision, std::move(snapshot));
     return;
   }
   std::ranges::sort(snapshot.changes, {}, &KeyValue::revision);

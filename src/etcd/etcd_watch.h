@@ -14,7 +14,9 @@ namespace remora {
 // kBurstPause after a burst, and then receives the changes of that pause in one message.
 class EtcdWatch final : public KeyValueStore::Watch {
  public:
-  static constexpr int kPageKeyCount = 1000;
+  static constexpr int kPageKeyCount = 1000;  // Of the first page.
+  // etcd limits a page only by its key count, so that follows from the previous page's sizes.
+  static constexpr size_t kTargetPageBytes = size_t{8} << 20U;
   // A burst is this many messages within kBurstPause.
   static constexpr int kBurstMessageCount = 64;
   static constexpr Duration kBurstPause = 2s;
@@ -24,12 +26,15 @@ class EtcdWatch final : public KeyValueStore::Watch {
   ~EtcdWatch() override;
 
   Revision get_delivered_revision() const { return delivered_revision_; }
+  // Returns the key count for the page after `page`, which is not empty.
+  static int compute_next_key_count(const etcdserverpb::RangeResponse& page);
 
  private:
   // Opens the stream, after a snapshot if there is no revision to resume from.
   void resume_watch();
   // `revision` is zero for the first page. `snapshot` holds the earlier pages.
-  void read_page(const std::string& first_key, Revision revision, WatchUpdate snapshot);
+  void read_page(const std::string& first_key, int key_count, Revision revision,
+                 WatchUpdate snapshot);
   void handle_page(const etcdserverpb::RangeResponse& page, Revision revision,
                    WatchUpdate snapshot);
   void open_stream();

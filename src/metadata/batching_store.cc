@@ -1,18 +1,23 @@
 #include "metadata/batching_store.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <set>
 
+#include "base/error.h"
 #include "metadata/keys.h"
 #include "metadata/read_transaction.h"
+#include "metadata/transaction_size.h"
 
 namespace remora::metadata {
 namespace {
 
 // etcd allows 128 conditions and 128 operations. GenerationGuard adds a condition.
 constexpr size_t kMaxOperationCount = 127;
+// Callers repeat a failed request, and most do not log it.
+constexpr Duration kErrorLogInterval = 10s;
 
 // A transaction with the effect of several, provided that all their conditions hold.
 class CombinedTransaction {
@@ -28,12 +33,15 @@ class CombinedTransaction {
                   [this](const auto& condition) { return has_condition(condition); });
     const size_t operation_count = std::max(combined_.conditions.size() + new_conditions.size(),
                                             written_keys_.size() + new_keys.size());
+    const size_t byte_count = byte_count_ + estimate_transaction_bytes(next);
     if (!is_empty_ &&
-        (operation_count > kMaxOperationCount || std::ranges::any_of(new_keys, is_written) ||
+        (operation_count > kMaxOperationCount || byte_count > kMaxCombinedBytes ||
+         std::ranges::any_of(new_keys, is_written) ||
          std::ranges::any_of(next.conditions, is_written, &Transaction::Condition::key))) {
       return false;
     }
     is_empty_ = false;
+    byte_count_ = byte_count;
     written_keys_.insert(new_keys.begin(), new_keys.end());
     std::ranges::move(new_conditions, std::back_inserter(combined_.conditions));
     std::ranges::copy(next.puts, std::back_inserter(combined_.puts));
@@ -51,6 +59,7 @@ class CombinedTransaction {
   }
 
   bool is_empty_ = true;
+  size_t byte_count_ = 0;
   Transaction combined_;
   std::set<std::string> written_keys_;
 };
@@ -112,6 +121,11 @@ void BatchingStore::RequestQueue::send_batch() {
 void BatchingStore::RequestQueue::finish_batch(std::vector<Request> batch,
                                                const absl::StatusOr<TransactionResult>& result) {
   --in_flight_count_;
+  if (!result.ok() && loop_.get_time() >= next_log_time_) {
+    next_log_time_ = loop_.get_time() + kErrorLogInterval;
+    spdlog::warn("an etcd request with call_count={} has failed: {}", batch.size(),
+                 format_status(result.status()));
+  }
   if (result.ok()) {
     backoff_.reset_delay();
     backoff_timer_.cancel();

@@ -11,7 +11,8 @@ namespace remora::metadata {
 // Batches and bounds a daemon's etcd requests. etcd's cost is mostly per request, so a slower etcd
 // receives fewer and larger ones. Reads, swaps of volume records and other writes have a queue
 // each, so a takeover or a switchover never waits for events or watermarks. A queue backs off after
-// an error. See journal/etcd-overload.md.
+// an error, and logs it. A batch is bounded in operations and in bytes. See
+// journal/etcd-overload.md.
 //
 // Each call keeps KeyValueStore's contract, but transactions of one batch share their revision and
 // any error. So a transaction that etcd may reject, such as one with a lease, does not belong here.
@@ -71,6 +72,7 @@ class BatchingStore final : public KeyValueStore {
     KeyValueStore& store_;
     std::deque<Request> requests_;
     int in_flight_count_ = 0;
+    Instant next_log_time_ = Instant::min();
     Backoff backoff_ = kEtcdBackoff;
     Timer timer_;
     Timer backoff_timer_;

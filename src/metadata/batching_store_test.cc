@@ -106,6 +106,24 @@ TEST_F(BatchingStoreTest, SplitsABatchAtTheOperationLimit) {
   for (const auto& result : swap_results) EXPECT_TRUE(result.ok() && result->is_applied);
 }
 
+// As after the restart of a host whose volumes have 128 snapshots each.
+TEST_F(BatchingStoreTest, SplitsABatchAtTheByteLimit) {
+  for (uint64_t id = 1; id <= 256; ++id)
+    start_swap(get_volume_key(VolumeId(id)), 0, std::string(15 * kKiB, 'r'));
+  scheduler.run_for(1s);
+  EXPECT_LE(count_requests(), 8);
+  for (const auto& result : swap_results) ASSERT_TRUE(result.ok() && result->is_applied);
+}
+
+TEST_F(BatchingStoreTest, FailsOnlyTheSwapThatExceedsTheRequestSize) {
+  const auto& before = start_swap("a", 0);
+  const auto& oversized = start_swap("b", 0, std::string(2 * kMiB, 'r'));
+  const auto& after = start_swap("c", 0, std::string(kMiB, 'r'));
+  scheduler.run_for(1s);
+  EXPECT_TRUE(before.ok() && after.ok());
+  EXPECT_FALSE(oversized.ok());
+}
+
 TEST_F(BatchingStoreTest, DoesNotWaitForTheTimeoutOfALostBatch) {
   client.get_options().lost_request_probability = 1;
   const auto& first_lost = start_swap("a", 0);

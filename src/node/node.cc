@@ -92,7 +92,7 @@ Node::Node(NodeThreads threads, KeyValueStore& key_values,
             stores_.add_removed_host(current->record.revision(), current->record.name());
           },
           [] {}),
-      recovery_(key_values, key_values_, hosts_, stores_, exporter_,
+      recovery_(loop_, key_values, key_values_, hosts_, stores_, exporter_,
                 [this] { return make_host_record(); }),
       timer_(loop_) {}
 

@@ -112,8 +112,9 @@ void seal_store(Store& store, Epoch promised_epoch, proto::Inventory& inventory,
                   [done = std::move(done)]() mutable { done(absl::OkStatus()); });
 }
 
-void send_inventory(WorkerSet* workers, proto::Inventory inventory, rpc::Responder responder) {
-  if (workers == nullptr) return responder.reply(inventory);
+void add_attachments(WorkerSet* workers, proto::Inventory inventory,
+                     Callback<void(const proto::Inventory&)> done) {
+  if (workers == nullptr) return done(inventory);
   workers->query_workers(
       [](IoWorker& worker) {
         proto::HostReport report;
@@ -127,11 +128,11 @@ void send_inventory(WorkerSet* workers, proto::Inventory inventory, rpc::Respond
         }
         return part;
       },
-      [inventory = std::move(inventory), responder = std::move(responder)](auto parts) mutable {
+      [inventory = std::move(inventory), done = std::move(done)](auto parts) mutable {
         for (const std::optional<proto::Inventory>& part : std::exchange(parts, {})) {
           part ? inventory.MergeFrom(*part) : inventory.add_owned_volume_ids(0);
         }
-        responder.reply(inventory);
+        done(inventory);
       });
 }
 
@@ -139,7 +140,8 @@ void send_inventory(WorkerSet* workers, proto::Inventory inventory, rpc::Respond
 
 void RecoveryService::add_handler(rpc::Server& server, WorkerSet* workers) {
   server.add_handler(rpc::kGetInventory, [=, this](const auto& request, rpc::Responder responder) {
-    handle_request(request, workers, std::move(responder));
+    if (request.transfer_id() == 0) return handle_request(request, workers, std::move(responder));
+    sender_.send_page(request.transfer_id(), request.offset(), std::move(responder));
   });
 }
 
@@ -209,10 +211,13 @@ void RecoveryService::handle_request(const proto::InventoryRequest& request, Wor
           handle->write_label(label, [finish](const absl::Status&) { finish(); });
         });
   };
-  run_in_parallel(*stores, add_store,
-                  [responder = std::move(responder), inventory, workers]() mutable {
-                    send_inventory(workers, std::move(*inventory), std::move(responder));
-                  });
+  auto send = lifetime_.guard(
+      [this, request, responder = std::move(responder)](const proto::Inventory& result) mutable {
+        sender_.start_transfer(request, result, std::move(responder));
+      });
+  run_in_parallel(*stores, add_store, [send = std::move(send), inventory, workers]() mutable {
+    add_attachments(workers, std::move(*inventory), std::move(send));
+  });
 }
 
 }  // namespace remora

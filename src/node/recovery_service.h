@@ -6,6 +6,7 @@
 #include "metadata/host_directory.h"
 #include "node/store_set.h"
 #include "node/worker_set.h"
+#include "replication/protocol/inventory_transfer.h"
 #include "rpc/server.h"
 
 namespace remora {
@@ -16,7 +17,7 @@ class RecoveryService {
  public:
   // `etcd` is the store under `guard`. `make_host_record` describes the host. The arguments outlive
   // this object.
-  RecoveryService(KeyValueStore& etcd, metadata::GenerationGuard& guard,
+  RecoveryService(EventLoop& loop, KeyValueStore& etcd, metadata::GenerationGuard& guard,
                   const metadata::HostDirectory& hosts, const StoreSet& stores,
                   const Exporter& exporter, Callback<proto::HostRecord()> make_host_record)
       : etcd_(etcd),
@@ -24,7 +25,8 @@ class RecoveryService {
         hosts_(hosts),
         stores_(stores),
         exporter_(exporter),
-        make_host_record_(std::move(make_host_record)) {}
+        make_host_record_(std::move(make_host_record)),
+        sender_(loop) {}
 
   // `workers` outlives `server`, and is null for a host that does not serve yet.
   void add_handler(rpc::Server& server, WorkerSet* workers = nullptr);
@@ -41,6 +43,7 @@ class RecoveryService {
   const StoreSet& stores_;
   const Exporter& exporter_;
   Callback<proto::HostRecord()> make_host_record_;
+  InventorySender sender_;
   Lifetime lifetime_;
 };
 

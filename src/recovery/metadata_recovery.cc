@@ -4,9 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "base/status_macros.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
+#include "metadata/transaction_size.h"
 #include "recovery/cluster_identity.h"
+#include "replication/protocol/inventory_transfer.h"
 
 namespace remora::recovery {
 namespace {
@@ -14,7 +17,6 @@ namespace {
 // Hosts publish their addresses within about a second of etcd's return.
 constexpr Duration kRoundInterval = 1s;
 constexpr Duration kPhaseTimeout = 10s;
-constexpr Duration kInventoryTimeout = 5s;
 // All inventories of a large cluster take longer than kInventoryTimeout to receive and decode.
 constexpr size_t kParallelInventoryCount = 32;
 // A rebuild blocks the event loop, so the lease also covers a multiple of the survey's rebuild.
@@ -58,6 +60,21 @@ void add_identity_keys(const proto::ClusterIdentity& identity, const Snapshot& e
     const std::string key = metadata::get_unread_cluster_id_key(host);
     if (identity.ids().empty() || etcd.contains(key)) add_key(key, "");
   }
+}
+
+// etcd would refuse each attempt to write a larger value, while all guests wait.
+absl::Status check_value_sizes(const RebuiltMetadata& rebuilt) {
+  // Leaves room for the key, the condition and the generation's other fields.
+  constexpr size_t kMaxValueBytes = metadata::kMaxRequestBytes - (4 * kKiB);
+  const auto check_size = [&](const std::string& key, size_t value_bytes) {
+    if (value_bytes <= kMaxValueBytes) return absl::OkStatus();
+    return absl::ResourceExhaustedError(
+        fmt::format("etcd cannot store key {}: value_bytes={} exceeds the limit of {}", key,
+                    value_bytes, kMaxValueBytes));
+  };
+  for (const auto& [key, value] : rebuilt.values)
+    REMORA_RETURN_IF_ERROR(check_size(key, value.size()));
+  return check_size(metadata::kGenerationKey, rebuilt.ended_volume_ids.size() * sizeof(uint64_t));
 }
 
 }  // namespace
@@ -111,14 +128,12 @@ void MetadataRecovery::request_next_inventory() {
   }
   const std::string host = std::move(unasked_hosts_.front());
   unasked_hosts_.pop_front();
-  proto::InventoryRequest request;
-  *request.mutable_next_generation() = generation_;
-  channels_.get_channel(host).call(rpc::kGetInventory, request, kInventoryTimeout,
-                                   [this, host](absl::StatusOr<proto::Inventory> inventory) {
-                                     host_failures_[host] = inventory.status();
-                                     if (inventory.ok()) inventories_[host] = *std::move(inventory);
-                                     request_next_inventory();
-                                   });
+  fetch_inventory(channels_.get_channel(host), generation_,
+                  [this, host](absl::StatusOr<proto::Inventory> inventory) {
+                    host_failures_[host] = inventory.status();
+                    if (inventory.ok()) inventories_[host] = *std::move(inventory);
+                    request_next_inventory();
+                  });
 }
 
 void MetadataRecovery::finish_round() {
@@ -142,6 +157,7 @@ void MetadataRecovery::finish_round() {
   }
   if (!identity.ok()) return finish(identity.status());
   add_identity_keys(*identity, etcd_, rebuilt_);
+  if (absl::Status status = check_value_sizes(rebuilt_); !status.ok()) return finish(status);
   if (options_.is_dry_run) return finish(rebuilt_.report);
   if (!rebuilt_.report.unrecoverable_volumes().empty() && !options_.skips_unrecoverable) {
     return finish(absl::FailedPreconditionError(fmt::format(
@@ -243,19 +259,23 @@ void MetadataRecovery::freeze_generation(LeaseId lease) {
 }
 
 void MetadataRecovery::plan_transactions() {
-  const auto get_open_transaction = [this]() -> Transaction& {
-    if (transactions_.empty() ||
+  size_t open_bytes = 0;
+  const auto get_open_transaction = [&](size_t added_bytes) -> Transaction& {
+    if (transactions_.empty() || open_bytes + added_bytes > metadata::kMaxCombinedBytes ||
         transactions_.back().puts.size() + transactions_.back().deletes.size() ==
             kMaxOperationCount) {
       transactions_.push_back({.conditions = {{metadata::kGenerationKey, lock_revision_}}});
+      open_bytes = 0;
     }
+    open_bytes += added_bytes;
     return transactions_.back();
   };
   for (auto& [key, value] : rebuilt_.values) {
-    get_open_transaction().puts.push_back({key, std::move(value)});
+    Transaction& transaction = get_open_transaction(metadata::estimate_operation_bytes(key, value));
+    transaction.puts.push_back({key, std::move(value)});
   }
   for (const std::string& key : rebuilt_.obsolete_keys) {
-    get_open_transaction().deletes.push_back(key);
+    get_open_transaction(metadata::estimate_operation_bytes(key)).deletes.push_back(key);
   }
   spdlog::info("writing {} volumes", rebuilt_.report.volume_count());
   pending_count_ = kParallelTransactionCount;

@@ -1,6 +1,10 @@
 #include "recovery/metadata_snapshot.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <limits>
+#include <utility>
 
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
@@ -67,6 +71,12 @@ absl::StatusOr<std::string> encode_backup(const Snapshot& snapshot) {
     encoded.set_key(key);
     encoded.set_value(entry.value);
     encoded.set_revision(entry.revision);
+  }
+  // Protocol Buffers would serialize it as an empty message.
+  if (const size_t size = backup.ByteSizeLong();
+      std::cmp_greater(size, std::numeric_limits<int>::max())) {
+    return absl::ResourceExhaustedError(
+        fmt::format("backup_bytes={} exceeds the limit of 2 GiB", size));
   }
   return metadata::encode_value(backup);
 }
