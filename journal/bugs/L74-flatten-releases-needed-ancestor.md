@@ -23,3 +23,4 @@ is protected as a [dependent](../snapshot-dependents.md) of each of its ancestor
 
 **Tests.** `FlattenEndKeepsTheAncestorsOfEachExistingSnapshot`, and `FlattenWithoutCopiesKeepsTheAncestorsOfASnapshot` with the mutation
 `flatten_keeps_snapshot_ancestors`. The checker now remembers the ancestors that a snapshot was created with, and random seeds delete a flattened clone's parent.
+Without the fix, the 258th seed failed.
