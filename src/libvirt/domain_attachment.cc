@@ -23,18 +23,41 @@ bool is_transient_error(const absl::Status& status) {
 template <class Request>
 absl::StatusOr<proto::AttachmentInfo> request_attachment(
     PlacementClient& client, const rpc::Method<Request, proto::AttachmentInfo>& method,
-    const std::string& volume, const std::string& host, const proto::VirtualMachine& vm,
-    Deadline deadline) {
+    const std::string& volume, const std::string& host, const proto::VirtualMachine& vm) {
   Request request;
   request.set_name(volume);
   request.set_host(host);
   *request.mutable_vm() = vm;
-  absl::StatusOr<proto::AttachmentInfo> attachment;
-  REMORA_RETURN_IF_ERROR(retry_transient_errors(deadline, [&] {
-    attachment = client.call_idempotent(method, request);
-    return attachment.status();
-  }));
-  return attachment;
+  return client.call_idempotent(method, request);
+}
+
+// An attach adopts the attachment that `host` already has, and the domain's release ends it.
+absl::Status check_volume_has_no_client(PlacementClient& client, const std::string& volume,
+                                        const std::string& host) {
+  REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+  const auto& owner = attachments.owner();
+  if (owner.host() != host) return absl::OkStatus();
+  if (owner.connection_count() > 0) {
+    // A restarted daemon may still have the connection of a domain's exited QEMU.
+    return {owner.is_for_domain() ? absl::StatusCode::kUnavailable
+                                  : absl::StatusCode::kFailedPrecondition,
+            fmt::format("volume {} is in use by another client on host {}: connection_count={}",
+                        volume, host, owner.connection_count())};
+  }
+  if (may_have_vm(owner) || (!owner.is_for_domain() && owner.domain().is_unserved())) {
+    return absl::UnavailableError(fmt::format(
+        "volume {} may have another client on host {}, which does not serve it yet", volume, host));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<proto::AttachmentInfo> attach_or_prepare(PlacementClient& client,
+                                                        const std::string& volume,
+                                                        const std::string& host,
+                                                        const proto::VirtualMachine& vm) {
+  if (vm.is_incoming()) return request_attachment(client, rpc::kPrepareMigration, volume, host, vm);
+  REMORA_RETURN_IF_ERROR(check_volume_has_no_client(client, volume, host));
+  return request_attachment(client, rpc::kAttachVolume, volume, host, vm);
 }
 
 }  // namespace
@@ -74,12 +97,12 @@ absl::Status link_volumes(const fs::path& cluster_directory, const std::string& 
                           const LibvirtLinks& links,
                           const std::set<std::string>& unreleased_volumes, Deadline deadline) {
   const auto link_volume = [&](PlacementClient& client, const std::string& volume) -> absl::Status {
-    const auto attachment =
-        vm.is_incoming()
-            ? request_attachment(client, rpc::kPrepareMigration, volume, host, vm, deadline)
-            : request_attachment(client, rpc::kAttachVolume, volume, host, vm, deadline);
+    absl::StatusOr<proto::AttachmentInfo> attachment;
+    const absl::Status status = retry_transient_errors(deadline, [&] {
+      attachment = attach_or_prepare(client, volume, host, vm);
+      return attachment.status();
+    });
     // After any other error, the request may have been applied.
-    const absl::Status& status = attachment.status();
     if ((absl::IsFailedPrecondition(status) || absl::IsNotFound(status)) &&
         !is_transient_error(status) && !unreleased_volumes.contains(volume)) {
       links.remove_claim(volume);
@@ -119,7 +142,7 @@ absl::Status record_domain(const fs::path& cluster_directory, const LibvirtDomai
     REMORA_RETURN_IF_ERROR(read_owned_volume(client, domain, links, volume).status());
     REMORA_ASSIGN_OR_RETURN(
         const auto attachment,
-        request_attachment(client, rpc::kAttachVolume, volume, host, make_vm(domain), Deadline()));
+        request_attachment(client, rpc::kAttachVolume, volume, host, make_vm(domain)));
     absl::Status status = links.reserve_linked_sockets(volume, attachment);
     // The volume was detached between the two requests, so the second has attached it again.
     if (absl::IsAborted(status)) {

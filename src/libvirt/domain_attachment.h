@@ -23,8 +23,9 @@ absl::Status retry_transient_errors(Deadline deadline,
                                     const std::function<absl::Status()>& attempt);
 proto::VirtualMachine make_vm(const LibvirtDomain& domain);
 
-// Attaches the domain's claimed volumes, or prepares their migration if `vm` is incoming. After a
-// failure, a release must undo the rest, and continue the releases of `unreleased_volumes`.
+// Attaches the domain's claimed volumes, or prepares their migration if `vm` is incoming. Refuses a
+// volume that has a client on `host`. After a failure, a release must undo the rest, and continue
+// the releases of `unreleased_volumes`.
 absl::Status link_volumes(const std::filesystem::path& cluster_directory, const std::string& host,
                           const LibvirtDomain& domain, const proto::VirtualMachine& vm,
                           const LibvirtLinks& links,

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "io/backoff.h"
@@ -63,31 +63,6 @@ absl::Status complete_incoming_migration(const StartedDomain& started, const Att
   return run_for_each_volume(started.cluster_directory, started.domain.volumes, complete_volume);
 }
 
-// Once the source has stopped, no volume's writes depend on another, which may have been detached.
-absl::Status remove_incoming_lists(const StartedDomain& started) {
-  const std::set<std::string>& volumes = started.domain.volumes;
-  const auto has_list = [&](const std::string& volume) {
-    return started.links.has_incoming_list(volume);
-  };
-  if (std::ranges::none_of(volumes, has_list)) return absl::OkStatus();
-  const auto check_source = [&](PlacementClient& client,
-                                const std::string& volume) -> absl::Status {
-    const auto attachments = list_attachments(client, volume);
-    if (!attachments.ok())
-      return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
-    if (is_attachment(attachments->owner(), started.links.get_source_attachment_id(volume)) ||
-        attachments->has_running_takeover() || may_have_vm(attachments->source())) {
-      return absl::UnavailableError(fmt::format("the source may still use volume {}", volume));
-    }
-    return absl::OkStatus();
-  };
-  REMORA_RETURN_IF_ERROR(run_for_each_volume(started.cluster_directory, volumes, check_source));
-  // The links may belong to the domain's next instance.
-  if (started.qemu.wait_for_exit(0s)) return absl::OkStatus();
-  for (const std::string& volume : volumes) started.links.remove_incoming_list(volume);
-  return absl::OkStatus();
-}
-
 AttachmentIds list_linked_ids(const LibvirtLinks& links) {
   AttachmentIds ids;
   for (const std::string& volume : links.list_claimed_volumes()) {
@@ -112,6 +87,48 @@ absl::Status write_metadata(const StartedDomain& started, const WriterIdReader& 
         started.virsh.set_metadata(started.domain.uuid, format_metadata(ids, writer_ids)));
     if (list_linked_ids(started.links) == ids) return absl::OkStatus();
   }
+}
+
+absl::Status exclude_migration_source(const StartedDomain& started) {
+  const LibvirtLinks& links = started.links;
+  std::set<std::string> volumes;
+  AttachmentIds source_ids;
+  bool has_list = false;
+  for (const std::string& volume : links.list_claimed_volumes()) {
+    const uint64_t source_id = source_ids[volume] = links.get_source_attachment_id(volume);
+    has_list |= links.has_incoming_list(volume);
+    if (links.has_incoming_list(volume) || (source_id != 0 && !links.is_source_excluded(volume)))
+      volumes.insert(volume);
+  }
+  std::atomic<bool> has_written = false;
+  const auto check_source = [&](PlacementClient& client,
+                                const std::string& volume) -> absl::Status {
+    const auto attachments = list_attachments(client, volume);
+    if (!attachments.ok())
+      return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
+    const auto& owner = attachments->owner();
+    if (is_attachment(owner, links.get_attachment_id(volume)) && owner.domain().has_written())
+      has_written = true;
+    if (is_attachment(owner, source_ids.at(volume)) || attachments->has_running_takeover() ||
+        may_have_vm(attachments->source())) {
+      return absl::UnavailableError(
+          fmt::format("the source of the last migration of domain {} has not confirmed its exit, "
+                      "and may still use volume {}",
+                      started.domain.name, volume));
+    }
+    return absl::OkStatus();
+  };
+  absl::Status status = run_for_each_volume(started.cluster_directory, volumes, check_source);
+  // While the lists exist, the daemon has not made the migration final for every volume.
+  if (!status.ok() && (has_list || !has_written)) return status;
+  // The links may belong to the domain's next instance.
+  if (started.qemu.wait_for_exit(0s)) return absl::OkStatus();
+  for (const std::string& volume : volumes) {
+    // From now on, no volume's writes depend on another, which may have been detached.
+    links.remove_incoming_list(volume);
+    REMORA_RETURN_IF_ERROR(links.mark_source_excluded(volume, source_ids.at(volume)));
+  }
+  return absl::OkStatus();
 }
 
 // `virsh metadata` waits for libvirt's job, so it usually precedes the user's next command.
@@ -149,7 +166,7 @@ absl::Status follow_domain_start(const StartedDomain& started) {
     return read_status;
   };
   REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, write_writer_ids));
-  return retry_until_exit(qemu, [&] { return remove_incoming_lists(started); });
+  return retry_until_exit(qemu, [&] { return exclude_migration_source(started); });
 }
 
 }  // namespace remora::libvirt

@@ -26,6 +26,10 @@ using WriterIdReader = std::function<absl::StatusOr<AttachmentIds>(const Attachm
 // writers.
 absl::Status write_metadata(const StartedDomain& started, const WriterIdReader& read_writer_ids);
 
+// Fails with kUnavailable while the source of the domain's migration may keep or regain a volume,
+// which ends when that source confirms its exit, or the domain writes. Records that in the claims.
+absl::Status exclude_migration_source(const StartedDomain& started);
+
 // Sets the domain's metadata. After a migration, it also completes the switchovers once the guest
 // runs, and kills QEMU if the source has kept a volume. Returns when that is done, or QEMU exits.
 absl::Status follow_domain_start(const StartedDomain& started);

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <thread>
 
+#include "base/status_macros.h"
 #include "libvirt/background_process.h"
 
 namespace remora::libvirt {
@@ -14,6 +15,12 @@ using enum GuestExit::Attempt;
 constexpr Duration kRetryPeriod = 3s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kBackgroundRetryInterval = 500ms;
+
+void load_claim(GuestExit& guest_exit, const LibvirtLinks& links, const std::string& volume) {
+  guest_exit.set_attachment_ids(volume, links.get_attachment_id(volume),
+                                links.get_source_attachment_id(volume),
+                                links.is_source_excluded(volume));
+}
 
 absl::Status release_with_retries(GuestExit& guest_exit, const std::set<std::string>& volumes) {
   const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
@@ -46,8 +53,7 @@ absl::Status release_pending_volumes(GuestExit& guest_exit, const LibvirtLinks& 
 absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& links,
                                      const std::set<std::string>& volumes) {
   for (const std::string& volume : volumes) {
-    guest_exit.set_attachment_ids(volume, links.get_attachment_id(volume),
-                                  links.get_source_attachment_id(volume));
+    load_claim(guest_exit, links, volume);
     // A host that passes a volume here after this release has listed it then finds it unclaimed.
     links.remove_links(volume);
   }
@@ -63,6 +69,14 @@ absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& l
     } while (!release_pending_volumes(guest_exit, links, volumes).ok());
   }));
   return status;
+}
+
+absl::Status release_unplugged_volume(GuestExit guest_exit, const LibvirtLinks& links,
+                                      const std::string& volume) {
+  load_claim(guest_exit, links, volume);
+  REMORA_RETURN_IF_ERROR(release_with_retries(guest_exit, {volume}));
+  links.remove_claim(volume);
+  return absl::OkStatus();
 }
 
 }  // namespace remora::libvirt

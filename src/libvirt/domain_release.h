@@ -11,5 +11,9 @@ namespace remora::libvirt {
 // volume.
 absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& links,
                                      const std::set<std::string>& volumes);
+// For a running domain. After an error the claim stays, so that a repetition or the domain's
+// release continues.
+absl::Status release_unplugged_volume(GuestExit guest_exit, const LibvirtLinks& links,
+                                      const std::string& volume);
 
 }  // namespace remora::libvirt

@@ -190,6 +190,7 @@ absl::StatusOr<bool> GuestExit::pass_to_vm_host(PlacementClient& client,
   const Entry& source = state.attachments->source();
   if (has_written_ || !may_have_vm(source)) return false;
   if (!has_vm(source)) {
+    if (is_attachment(source, state.excluded_source_id)) return false;
     return absl::UnavailableError(fmt::format(
         "volume {} is unwritten since its migration from host {}, which does not answer; if the VM "
         "does not run there, `volume detach --force` ends the wait",

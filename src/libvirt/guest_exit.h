@@ -48,10 +48,13 @@ class GuestExit {
 
   // Any other attachment of the volume is left alone. If `id` is zero, it is the first listed one
   // on this host that names a domain and is not in use. `source_id` is that of the attachment from
-  // which the domain migrated here, or zero if that is unknown.
-  void set_attachment_ids(const std::string& volume, uint64_t id, uint64_t source_id) {
+  // which the domain migrated here, or zero if that is unknown. If `is_source_excluded`, the
+  // release does not wait for an answer from that attachment's host.
+  void set_attachment_ids(const std::string& volume, uint64_t id, uint64_t source_id,
+                          bool is_source_excluded) {
     states_[volume].attachment_id = id;
     states_[volume].source_attachment_id = source_id;
+    states_[volume].excluded_source_id = is_source_excluded ? source_id : 0;
   }
 
   // Ends every attachment of `volumes` on this host:
@@ -76,6 +79,7 @@ class GuestExit {
     absl::StatusOr<proto::VolumeAttachments> attachments;
     uint64_t attachment_id = 0;
     uint64_t source_attachment_id = 0;
+    uint64_t excluded_source_id = 0;
     uint64_t recipient_attachment_id = 0;  // This object has tried to pass the volume to it.
   };
 

@@ -28,15 +28,12 @@ Deadline get_retry_deadline() { return Deadline::clock::now() + kRetryTimeout; }
 // While the source of a migration may regain a volume, the set of volumes must stay the same.
 absl::Status check_domain_is_not_migrating(const StartedDomain& started) {
   REMORA_ASSIGN_OR_RETURN(const auto status, started.virsh.get_domain_status(started.domain.name));
-  bool is_migrating = status.incoming_phase != IncomingPhase::kNone ||
-                      status.outgoing.phase == OutgoingPhase::kMigrating ||
-                      status.outgoing.phase == OutgoingPhase::kSwitchingOver;
-  for (const std::string& volume : started.links.list_claimed_volumes())
-    is_migrating |= started.links.has_incoming_list(volume);
-  if (!is_migrating) return absl::OkStatus();
-  return absl::UnavailableError(fmt::format(
-      "domain {} is migrating, or the source of its last migration has not confirmed its exit",
-      started.domain.name));
+  if (status.incoming_phase != IncomingPhase::kNone ||
+      status.outgoing.phase == OutgoingPhase::kMigrating ||
+      status.outgoing.phase == OutgoingPhase::kSwitchingOver) {
+    return absl::UnavailableError(fmt::format("domain {} is migrating", started.domain.name));
+  }
+  return exclude_migration_source(started);
 }
 
 // A fenced instance must not take a volume that belongs to its replacement.
@@ -119,7 +116,8 @@ absl::Status remove_volume(const StartedDomain& started, const HotPlugArguments&
     REMORA_RETURN_IF_ERROR(check_domain_is_not_migrating(started));
     return check_volume_is_unused(started, volume);
   }));
-  return release_volume(started, volume);
+  return release_unplugged_volume({started.cluster_directory, started.host, started.domain.uuid},
+                                  started.links, volume);
 }
 
 absl::Status start_missing_monitor(const StartedDomain& started,

@@ -25,6 +25,7 @@ struct VolumeSockets {
 absl::StatusOr<VolumeSockets> add_domain_volume(const std::filesystem::path& cluster_directory,
                                                 const HotPlugArguments& arguments);
 // Fails while the domain has the volume's disk. Does nothing if it has not claimed the volume.
+// After a failure, the domain keeps its claim.
 absl::Status remove_domain_volume(const std::filesystem::path& cluster_directory,
                                   const HotPlugArguments& arguments);
 

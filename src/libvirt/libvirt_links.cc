@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kClaimFileName = "domain";
 constexpr const char* kSourceFileName = "source";
+constexpr const char* kExcludedSourceFileName = "excluded";
 constexpr const char* kNoSourceMark = "no source";
 
 // QEMU's user must be able to follow the links. The daemon checks who connects.
@@ -101,6 +102,19 @@ absl::Status LibvirtLinks::set_source_attachment_id(const std::string& volume, u
 
 uint64_t LibvirtLinks::get_source_attachment_id(const std::string& volume) const {
   return parse_attachment_id(read_file(directory_ / volume / kSourceFileName).value_or(""));
+}
+
+absl::Status LibvirtLinks::mark_source_excluded(const std::string& volume,
+                                                uint64_t source_id) const {
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(directory_));
+  if (get_attachment_id(volume) == 0) return absl::OkStatus();
+  return replace_file(directory_ / volume / kExcludedSourceFileName,
+                      fmt::format("{:016x}", source_id), 0600);
+}
+
+bool LibvirtLinks::is_source_excluded(const std::string& volume) const {
+  const auto id = read_file(directory_ / volume / kExcludedSourceFileName);
+  return id.ok() && parse_attachment_id(*id) == get_source_attachment_id(volume);
 }
 
 absl::Status LibvirtLinks::check_pid_path(const std::string& volume) const {

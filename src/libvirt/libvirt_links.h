@@ -4,6 +4,7 @@
 //   DIRECTORY/VOLUME/nbd         symbolic links to the attachment's sockets, which give a disk
 //   DIRECTORY/VOLUME/vhost-user    the same path on every host
 //   DIRECTORY/VOLUME/source      the id of the attachment from which the domain migrated here
+//   DIRECTORY/VOLUME/excluded    that id, once the source has exited or its memory is stale
 //   DIRECTORY/.incoming-UUID     the domain is arriving by migration
 //   DIRECTORY/.restore-UUID      the volumes' writers that the domain's `restore` has accepted
 //   DIRECTORY/.hot-plug-UUID     locked while the running domain gains or loses a volume
@@ -50,6 +51,10 @@ class LibvirtLinks {
   // For a claimed volume. The id is zero unless it was set.
   absl::Status set_source_attachment_id(const std::string& volume, uint64_t id) const;
   uint64_t get_source_attachment_id(const std::string& volume) const;
+  // Records that the source can no longer use the volume. Does nothing without this domain's claim.
+  absl::Status mark_source_excluded(const std::string& volume, uint64_t source_id) const;
+  // False if the domain did not migrate here with the volume.
+  bool is_source_excluded(const std::string& volume) const;
   // Fails if the volume's sockets are reserved with another pid file than this object's.
   absl::Status check_pid_path(const std::string& volume) const;
   // For linked volumes: see get_incoming_list_path(). A single volume needs no list.

@@ -6,8 +6,8 @@ import os
 import nbd
 import pytest
 
-from tests.integration.test_libvirt_hook import Domain
-from tests.support.cluster import MIB
+from tests.integration.test_libvirt_hook import DOMAIN_UUID, Domain
+from tests.support.cluster import MIB, CommandError
 from tests.support.deployment import create_deployment, start_cluster
 from tests.support.guest import connect_nbd
 from tests.support.volume import Volume
@@ -50,6 +50,18 @@ def can_read(handle):
         return False
 
 
+def give_attachment_to_domain(deployment, uri):
+    """A start refuses a connected client, unless that connects between the start's check and its
+    attach. `record` makes the same attach and reservation without the check."""
+    domain = Domain(deployment, "host0", ["db"])
+    with pytest.raises(CommandError, match="in use by another client"):
+        domain.run_hook("prepare", "--pid-directory", deployment.directory)
+    (domain.link_directory / "db").mkdir()
+    (domain.link_directory / "db/nbd").symlink_to(uri.partition("socket=")[2])
+    (domain.link_directory / "db/domain").write_text(str(DOMAIN_UUID))
+    domain.run_hook("record", "--pid-directory", deployment.directory)
+
+
 def test_new_socket_of_a_domain_is_closed_before_its_reservation(deployment, volume):
     Domain(deployment, "host1", ["db"]).start()
     uri = volume.prepare_migration("host0")
@@ -59,11 +71,12 @@ def test_new_socket_of_a_domain_is_closed_before_its_reservation(deployment, vol
 
 @pytest.mark.parametrize("is_reloaded", [False, True])
 def test_start_of_a_domain_closes_earlier_connections(deployment, volume, is_reloaded):
-    handle = connect_as_group_member(volume.attach("host0"))
+    uri = volume.attach("host0")
+    handle = connect_as_group_member(uri)
     if is_reloaded:
         deployment.reload_host("host0")
     assert can_read(handle)
-    Domain(deployment, "host0", ["db"]).run_hook("prepare", "--pid-directory", deployment.directory)
+    give_attachment_to_domain(deployment, uri)
     wait_until(lambda: not can_read(handle), description="the connection to close")
 
 
@@ -72,8 +85,7 @@ def test_process_of_the_domain_keeps_its_earlier_connection(deployment, volume):
     handle = connect_as_group_member(uri)
     with open(deployment.directory / "web.pid", "w") as pid_file:
         fcntl.lockf(pid_file, fcntl.LOCK_EX)
-        Domain(deployment, "host0", ["db"]).run_hook("prepare", "--pid-directory",
-                                                     deployment.directory)
+        give_attachment_to_domain(deployment, uri)
         later_handle = connect_as_group_member(uri)
         deployment.reload_host("host0")
         assert can_read(handle) and can_read(later_handle)

@@ -109,6 +109,25 @@ def test_start_of_another_domain_does_not_split_a_pending_release(deployment, vo
     source.disconnect()
 
 
+@pytest.mark.parametrize("is_other_volume_free", [False, True])
+def test_start_refuses_the_volume_of_a_connected_client(deployment, volumes, is_other_volume_free):
+    handle = connect_nbd(volumes[0].attach("host0"))
+    if not is_other_volume_free:
+        volumes[1].attach("host1")
+    with pytest.raises(CommandError, match="data is in use by another client on host host0"):
+        Domain(deployment, "host0").start()
+    handle.pwrite(BLOCK, 0)
+    assert volumes[0].get_status()["vm"] is None
+    assert volumes[1].get_status()["owner"] == (None if is_other_volume_free else "host1")
+
+
+def test_start_adopts_no_attachment_without_its_connection_count(deployment, volumes):
+    volumes[0].attach("host0")
+    deployment.kill("host0")
+    with pytest.raises(CommandError, match="data may have another client on host host0"):
+        Domain(deployment, "host0", ["data"]).run_hook("prepare", "--start-timeout", "1")
+
+
 def test_refused_migration_keeps_the_attachments_on_its_destination(deployment, volumes):
     Domain(deployment, "host0").start()
     uris = [volume.attach("host1", is_forced=True) for volume in volumes]

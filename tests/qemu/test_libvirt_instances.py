@@ -13,6 +13,7 @@ from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.qemu.test_libvirt_incoming import install_earlier_hook
 from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
+from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 site = test_libvirt.site
@@ -176,6 +177,19 @@ def test_saved_domain_is_restored_until_another_instance_has_written(site):
     with pytest.raises(CommandError, match="skip_restore_check"):
         host.run_virsh("restore", "/run/state", "--xml", "/dev/stdin", stdin=xml)
     host.run_virsh("restore", "/run/state", "--xml", "/dev/stdin", stdin=add_restore_override(xml))
+
+
+def test_memory_snapshot_is_not_restored_over_later_writes_of_its_instance(site):
+    host = site.source
+    host.run_domain_command(
+        "snapshot-create-as", "--no-metadata", "--memspec=file=/run/state",
+        *(f"--diskspec={device},snapshot=no" for device in ("vda", "vdb", "vdc")))
+    host.wait_for_agent()
+    write_block(host, "vdb", "later")
+    host.run_domain_command("destroy")
+    with expect_bug("L103", pytest.fail.Exception):
+        with pytest.raises(CommandError, match="older than volume vdb"):
+            host.run_virsh("restore", "/run/state")
 
 
 def test_fenced_domain_without_metadata_is_not_restored_over_newer_data(site):

@@ -1,0 +1,20 @@
+# L104: `domain add-volume` lets both instances of a domain write
+
+**Found by** an independent model tester of clients and connectors.
+
+**Symptom.** libvirt ran both instances of a domain with one volume. The destination added a volume, wrote to it and was destroyed. The first
+volume then returned to the source, which wrote too.
+
+**Cause.** Hot-plug recognized an unconfirmed source by the daemon's list of incoming volumes, which a single volume does not have.
+
+**Fix.** Hot-plug and the hook's background process share `exclude_migration_source()`. It starts from the source's attachment id in each claim,
+and fails until that source has confirmed its exit or the destination has written. It records the result in the claims.
+
+| Rejected | Why |
+|---|---|
+| A list for one volume too | The daemon would rewrite a block before the guest's first write, which lengthens the pause. |
+| A marker that `prepare` creates | Domains that arrived under 0.5.0 lack it. |
+
+**Cost.** A domain with one volume that has not written since its migration now also needs its source's confirmation for a hot-plug.
+
+**Test.** `test_only_volume_admits_no_other_while_its_source_can_regain_it`.
