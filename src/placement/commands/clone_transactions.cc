@@ -157,25 +157,36 @@ void check_cached_dependents(Context context, const proto::Ancestor& snapshot, u
   });
 }
 
-// Checks the last of `snapshots` first.
+// `snapshots` are of one volume, by descending id. `next_clone` is the key that the last read has
+// found. That read covers every snapshot up to the key, so a volume without clones needs only one.
 void check_have_no_clones(Context context, const Lifetime& lifetime,
-                          std::vector<proto::Ancestor> snapshots, StatusCallback done) {
+                          std::vector<proto::Ancestor> snapshots, const KeyValue& next_clone,
+                          StatusCallback done) {
   if (snapshots.empty()) return done(absl::OkStatus());
-  const proto::Ancestor snapshot = std::move(snapshots.back());
-  snapshots.pop_back();
-  StatusCallback check_others = [context, &lifetime, snapshots = std::move(snapshots),
-                                 done = std::move(done)](const absl::Status& status) mutable {
-    if (!status.ok()) return done(status);
-    check_have_no_clones(context, lifetime, std::move(snapshots), std::move(done));
-  };
-  auto check_keys = [=](const std::vector<KeyValue>& clones, StatusCallback done) {
-    if (!clones.empty()) return done(make_dependent_error(snapshot, clones.front().value));
-    check_cached_dependents(context, snapshot, 0, std::move(done));
-  };
+  const proto::Ancestor snapshot = snapshots.back();
   const std::string prefix =
       metadata::get_clone_prefix(snapshot.volume_id(), snapshot.snapshot_id());
-  context.store.read_page(prefix, prefix, 1,
-                          lifetime.guard(on_success(std::move(check_others), check_keys)));
+  if (next_clone.key < prefix) {
+    const std::string volume_prefix = prefix.substr(0, prefix.rfind('/', prefix.size() - 2) + 1);
+    auto check_page = [=, &lifetime, snapshots = std::move(snapshots)](
+                          const std::vector<KeyValue>& page, StatusCallback done) mutable {
+      const KeyValue end{.key = volume_prefix + '\xff'};
+      check_have_no_clones(context, lifetime, std::move(snapshots),
+                           page.empty() ? end : page.front(), std::move(done));
+    };
+    return context.store.read_page(
+        volume_prefix, prefix, 1,
+        lifetime.guard(on_success(std::move(done), std::move(check_page))));
+  }
+  if (next_clone.key.starts_with(prefix))
+    return done(make_dependent_error(snapshot, next_clone.value));
+  snapshots.pop_back();
+  auto check_others = [context, &lifetime, snapshots = std::move(snapshots), next_clone,
+                       done = std::move(done)](const absl::Status& status) mutable {
+    if (!status.ok()) return done(status);
+    check_have_no_clones(context, lifetime, std::move(snapshots), next_clone, std::move(done));
+  };
+  check_cached_dependents(context, snapshot, 0, std::move(check_others));
 }
 
 absl::Status make_missing_dependents_error(const proto::VolumeRecord& record,
@@ -210,6 +221,7 @@ void make_clone_safe_transaction(Context context, const Lifetime& lifetime,
     snapshots.push_back(metadata::make_ancestor(volume.record, snapshot));
   }
   if (snapshots.empty()) return done(std::move(transaction));
+  std::ranges::sort(snapshots, std::greater(), &proto::Ancestor::snapshot_id);
   auto check_clones = [=, &lifetime](const KeyValue& generation,
                                      ResultCallback<Transaction> done) mutable {
     if (metadata::decode_generation(generation).record.may_lack_volumes()) {
@@ -218,7 +230,7 @@ void make_clone_safe_transaction(Context context, const Lifetime& lifetime,
                       "not find; start or remove the hosts that it lacked, and repeat the recovery",
                       snapshots.front().name())));
     }
-    check_have_no_clones(context, lifetime, snapshots,
+    check_have_no_clones(context, lifetime, snapshots, {},
                          [transaction, done = std::move(done)](const absl::Status& status) mutable {
                            status.ok() ? done(std::move(transaction)) : done(status);
                          });
