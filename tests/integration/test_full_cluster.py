@@ -84,6 +84,21 @@ def test_unaligned_discard_continues_in_a_full_cluster(cluster):
         check_range(guest, discard_offset, MIB)
 
 
+@pytest.mark.cluster(nodes=3, capacity="128MiB")
+def test_unaligned_discard_of_a_snapshots_block_waits_for_space(cluster):
+    """It adds a block, so it must leave the margin to the records in flight."""
+    guest = Guest(Volume(cluster, "db", 128 * MIB))
+    guest.write(127 * MIB, BLOCK_BYTES)
+    cluster.run("snapshot create db@nightly")
+    offset, _ = write_until_stalled(guest)
+    cookie = guest.handle.aio_trim(512, 127 * MIB)
+    for _ in range(8):
+        discard_range(guest, 126 * MIB, BLOCK_BYTES)
+    assert not is_command_complete(guest.handle, cookie)
+    discard_range(guest, 0, offset)
+    wait_for_request(guest, cookie, "the unaligned discard")
+
+
 @requires_root
 @pytest.mark.cluster(nodes=3, capacity="128MiB")
 def test_stores_open_without_a_free_inode(cluster):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "metadata/clones.h"
 
 namespace remora {
 namespace {
@@ -210,6 +211,7 @@ void WritePath::requeue_parts() {
 }
 
 // Zeroing a part of a block adds no live data, so nearly full members accept it within the window.
+// It adds a block, like a write, if the old one may belong to a snapshot or an ancestor.
 bool WritePath::can_append(const Part& part) {
   if (part.is_partial() && merges_.size() >= kMaxMergeCount) return false;
   // After a crash, a client repeats all of an unfinished write, which would undo the zeroing.
@@ -217,8 +219,12 @@ bool WritePath::can_append(const Part& part) {
   const bool needs_space = !part.is_zero() || part.is_partial();
   const uint64_t uncommitted_bytes =
       owner_->get_stream().get_uncommitted_bytes() + (merges_.size() * kBlockBytes);
+  const proto::VolumeRecord& record = owner_->get_record();
+  const bool may_add_data =
+      !part.is_zero() || (part.is_partial() && (!record.snapshots().empty() ||
+                                                !metadata::get_ancestors(record).empty()));
   return (!needs_space || owner_->get_links().is_within_append_window(uncommitted_bytes)) &&
-         owner_->can_append(part.is_zero() ? RecordKind::kZero : RecordKind::kData);
+         owner_->can_append(may_add_data ? RecordKind::kData : RecordKind::kZero);
 }
 
 void WritePath::append_waiting_parts() {
