@@ -13,7 +13,7 @@ them with `SEEK_HOLE`. It allocates them again if the file system has space, and
 **Cost.** Lent segments reduce the capacity until a reload, also if another
 writer filled the file system. 0.4.0 does not know the holes, and would wait for space when it writes there.
 
-**Limit.** A store lends nothing once only four free segments remain for the log and cleaning, and a raw device has nothing to lend.
+**Limit.** A store lends nothing once only four free segments remain for the log and cleaning, and a raw device has nothing to lend. [The second fix](G8-map-competes-for-free-segments.md) addresses both.
 
 **Rejected.** A first fix required 6% plus 18 MiB of a new small store. It left out existing stores, and a tester noticed that it
 refused a configuration of 0.4.0 once the disk was replaced. Taking segments back while the store runs would

@@ -147,6 +147,7 @@ class RocksDbMapDatabase : public FileMapDatabase, private MapReader {
           REMORA_RETURN_IF_ERROR(page_file_->sync_writes());
           REMORA_RETURN_IF_ERROR(convert_status(write_batch(batch)));
           if (batch.on_durable) batch.on_durable();
+          measure_headroom();
           return absl::OkStatus();
         },
         std::move(done));
@@ -159,6 +160,7 @@ class RocksDbMapDatabase : public FileMapDatabase, private MapReader {
   }
 
   uint64_t get_written_bytes() const override { return environment_->get_written_bytes(); }
+  int64_t get_headroom_bytes() const override { return headroom_bytes_; }
   bool is_waiting_for_space() const override { return environment_->is_waiting_for_space(); }
   void stop_waiting_for_space() override { environment_->set_waits_for_space(false); }
 
@@ -220,11 +222,31 @@ class RocksDbMapDatabase : public FileMapDatabase, private MapReader {
     return rocksdb::Status::OK();
   }
 
+  uint64_t get_live_table_bytes() const {
+    uint64_t size_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size_bytes);
+    return size_bytes;
+  }
+
   void update_lookup_thread_count() {
-    uint64_t map_bytes = 0;
-    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &map_bytes);
     lookup_thread_count_ =
-        std::min(1 + (map_bytes / map_bytes_per_lookup_thread_), kMaxReadThreads);
+        std::min(1 + (get_live_table_bytes() / map_bytes_per_lookup_thread_), kMaxReadThreads);
+  }
+
+  // Compactions may rewrite every live table before they delete any. The other tables are output
+  // that they have already written, or are about to be deleted. A failure keeps the last value.
+  void measure_headroom() {
+    const uint64_t live_bytes = get_live_table_bytes();
+    std::vector<rocksdb::Env::FileAttributes> files;
+    if (!options_.env->GetChildrenFileAttributes(database_->GetName(), &files).ok()) return;
+    std::error_code error;
+    uint64_t usable_bytes = std::filesystem::space(database_->GetName(), error).available;
+    if (error) return;
+    usable_bytes += environment_->get_reserve().get_releasable_bytes();
+    for (const auto& [name, size_bytes] : files) {
+      if (name.ends_with(".sst")) usable_bytes += size_bytes;
+    }
+    headroom_bytes_ = static_cast<int64_t>(usable_bytes) - static_cast<int64_t>(2 * live_bytes);
   }
 
   absl::Status scan_rows(std::string_view prefix, RowVisitor visit) override {
@@ -285,6 +307,7 @@ class RocksDbMapDatabase : public FileMapDatabase, private MapReader {
   const uint64_t map_bytes_per_lookup_thread_;
   Lifetime lifetime_;
   std::atomic<size_t> lookup_thread_count_ = 1;
+  std::atomic<int64_t> headroom_bytes_ = INT64_MAX;
   WorkerPool lookup_threads_{"map-lookup", kMaxReadThreads};  // Outlives the jobs that wait for it.
   WorkerPool read_threads_{"map-read", kMaxReadThreads};
   WorkerPool update_thread_{"map-update", 1};

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <map>
 
@@ -99,6 +100,16 @@ TEST_F(RocksDbTablesTest, ScanReportsCorruptionInAnyBlockOfASortedRun) {
     }
   }
   EXPECT_EQ(scan_all_rows(*open_map()).value(), rows);
+}
+
+TEST_F(RocksDbTablesTest, UpdateMeasuresTheHeadroom) {
+  write_tables();
+  const std::unique_ptr<MapDatabase> database = open_map();
+  database->update([](MapReader&, MapBatch&) { return absl::OkStatus(); }, make_completion());
+  reactor->run();
+  ASSERT_EQ(status, absl::OkStatus());
+  EXPECT_GT(database->get_headroom_bytes(), 0);
+  EXPECT_LT(database->get_headroom_bytes(), std::filesystem::space(path).capacity);
 }
 
 TEST_F(RocksDbTablesTest, RowsThatAnEarlierReleaseClearedStayDeleted) {

@@ -1,6 +1,8 @@
 // A thin store in its file system.
 #include <gtest/gtest-spi.h>
 
+#include <random>
+
 #include "store/test_store_fixture.h"
 
 namespace remora::store {
@@ -427,6 +429,137 @@ TEST_F(PreallocatedFileTest, LentSegmentsAreLimitedAndStayUnusedAfterARestart) {
   EXPECT_EQ(file.free_block_count, kMaxLentBlocks);
   expect_all_blocks_readable();
 }
+
+// The map needs space for a compaction, which it gets only from the data file.
+class MapReserveTest : public PreallocatedFileTest {
+ protected:
+  void set_compaction_blocks(uint64_t block_count) {
+    compaction_blocks = block_count;
+    map_state.headroom_bytes =
+        static_cast<int64_t>((file.free_block_count - block_count) * kBlockBytes);
+  }
+
+  void write_checkpoint() {
+    ASSERT_EQ(wait_for<absl::Status>([&](auto done) { store->write_checkpoint(done); }),
+              absl::OkStatus());
+    scheduler.run_for(100ms);
+  }
+
+  void grow_volume(uint64_t percent) {
+    for (; end_block * kBlockBytes < file.get_size_bytes() * percent / 100 &&
+           !store->get_usage().is_nearly_full();
+         end_block += 8) {
+      write_with_retries(end_block);
+    }
+  }
+
+  uint64_t draw_block() { return scheduler.get_random().draw_index(end_block / 8) * 8; }
+
+  void write_with_retries(uint64_t block) {
+    for (int count = 0; write(block, 8) != IoError::kNone; ++count) {
+      ASSERT_LT(count, 100) << "the store refuses data for 10 s";
+      scheduler.run_for(100ms);
+    }
+  }
+
+  // The guest uses every segment that it can get before the store notices the full map.
+  void run_compaction_under_load() {
+    std::optional<uint64_t> lent_block_count;
+    map_state.is_frozen = true;
+    scheduler.schedule(10s, [&] {
+      map_state.is_frozen = false;
+      map_state.is_full = true;
+    });
+    scheduler.schedule(30s, [&] {
+      lent_block_count = file.free_block_count;
+      map_state.is_full = false;
+    });
+    store->write_checkpoint([](const absl::Status&) {});
+    while (!lent_block_count) {
+      if (write(draw_block(), 8) != IoError::kNone) scheduler.run_for(100ms);
+    }
+    ASSERT_GE(lent_block_count, compaction_blocks);
+    set_compaction_blocks(compaction_blocks);
+    write_with_retries(0);
+  }
+
+  uint64_t end_block = 0;
+  uint64_t compaction_blocks = 0;
+};
+
+TEST_F(MapReserveTest, GuestsAndCleaningLeaveTheSegmentsThatTheMapBorrows) {
+  grow_volume(70);
+  set_compaction_blocks(12 * kSegmentBlocks);
+  for (int count = 0; count < 3000; ++count) write_with_retries(draw_block());
+  EXPECT_EQ(file.free_block_count, 0);  // Nothing is lent before the map needs it.
+  ASSERT_NO_FATAL_FAILURE(run_compaction_under_load());
+  expect_resumed_store();
+}
+
+TEST_F(MapReserveTest, ReserveReturnsToGuestsWhenTheMapHasSpace) {
+  write_checkpoint();
+  const uint64_t available_bytes = store->get_usage().available_bytes;
+  set_compaction_blocks(8 * kSegmentBlocks);
+  write_checkpoint();
+  EXPECT_LE(store->get_usage().available_bytes, available_bytes - (8 * kMinSegmentBytes));
+  map_state.headroom_bytes = kGiB;
+  write_checkpoint();
+  EXPECT_EQ(store->get_usage().available_bytes, available_bytes);
+}
+
+TEST_F(MapReserveTest, StoreIsNearlyFullWhileTheMapCannotBorrowEnough) {
+  grow_volume(10);
+  for (const bool can_lend_segments : {true, false}) {  // A raw device cannot.
+    options.can_lend_segments = can_lend_segments;
+    set_compaction_blocks(can_lend_segments ? kMaxLentBlocks : 0);
+    restart();
+    scheduler.run_for(20s);
+    EXPECT_TRUE(store->get_usage().is_nearly_full());
+    EXPECT_GT(store->get_usage().append_window_bytes, 0);
+    EXPECT_EQ(write(0, 8), IoError::kNone);
+    scheduler.run_for(20s);
+    map_state.headroom_bytes = kGiB;
+    scheduler.run_for(1s);
+    EXPECT_FALSE(store->get_usage().is_nearly_full());
+  }
+}
+
+TEST_F(MapReserveTest, ReserveLeavesAFullStoreItsOverwrites) {
+  grow_volume(100);
+  set_compaction_blocks(12 * kSegmentBlocks);
+  for (int count = 0; count < 3000; ++count)
+    ASSERT_NO_FATAL_FAILURE(write_with_retries(draw_block()));
+}
+
+// The parameter is the seed.
+class GrowingMapTest : public MapReserveTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(GrowingMapTest, EveryCompactionGetsItsSpace) {
+  std::mt19937_64 random(GetParam());
+  options.can_recycle_segments = random() % 2 == 0;
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  restart();
+  for (uint64_t percent = 20; percent <= 100; percent += 10) {
+    set_compaction_blocks(13 * kSegmentBlocks * percent / 100);
+    write_checkpoint();
+    grow_volume(percent);
+    for (uint64_t count = random() % 500; count > 0; --count)
+      ASSERT_NO_FATAL_FAILURE(write_with_retries(draw_block()));
+    if (random() % 2 == 0) {
+      ASSERT_EQ(write(draw_block(), 64, RecordKind::kZero), IoError::kNone);
+    }
+    if (random() % 4 == 0) {
+      options.hole_blocks = file.list_hole_blocks();
+      checkpoint_and_restart();
+    }
+    if (random() % 3 == 0 || percent == 100) {
+      ASSERT_NO_FATAL_FAILURE(run_compaction_under_load()) << "percent=" << percent;
+    }
+  }
+  expect_all_blocks_readable();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, GrowingMapTest, testing::Range<uint64_t>(1, 9));
 
 // As after a sparse copy of the file, which turns blocks of zeros into holes.
 TEST_F(PreallocatedFileTest, HoleInAUsedSegmentDeallocatesNoData) {

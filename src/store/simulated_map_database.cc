@@ -54,6 +54,7 @@ class SimulatedMapDatabase final : public MapDatabase, private MapReader, privat
   }
 
   uint64_t get_written_bytes() const override { return state_.written_bytes; }
+  int64_t get_headroom_bytes() const override { return state_.headroom_bytes; }
   bool is_waiting_for_space() const override { return is_waiting_; }
   void stop_waiting_for_space() override { may_wait_ = false; }
   void close(Callback<void()> done) override { run_after_latency(std::move(done)); }

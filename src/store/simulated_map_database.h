@@ -19,6 +19,7 @@ struct SimulatedMapState {
   std::map<std::string, std::string, std::less<>> rows;
   bool fails_updates = false;
   bool is_full = false;
+  int64_t headroom_bytes = INT64_MAX;
   bool is_frozen = false;        // Updates wait, as on a frozen file system.
   Duration max_latency = 2ms;    // Before a job runs, and again before its completion.
   Duration read_delay{};         // Added for jobs that only read.

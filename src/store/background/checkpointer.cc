@@ -162,6 +162,9 @@ void Checkpointer::update_segments() {
       live_counts.pop_back();
     } else if (!segments_.mark_next_checkpointed()) {
       segments_.finish_checkpoint();
+      segments_.update_map_reserve(device_.get_map_headroom_bytes());
+      // Only a checkpoint measures the headroom again, and lets RocksDB compact deleted rows.
+      if (segments_.is_limited_by_map()) trigger_.note_reclaimable_space();
       on_finished_();
       return mark_emptied_chunks();
     }

@@ -43,6 +43,7 @@ class Device {
   // Off at first, because opening and closing a store must end.
   void set_writes_wait_for_space(bool waits_for_space) { waits_for_space_ = waits_for_space; }
   bool is_map_full() const { return is_map_full_; }
+  int64_t get_map_headroom_bytes() const { return database_.get_headroom_bytes(); }
   bool is_waiting_for_space() const { return is_map_full_ || !blocked_writes_.empty(); }
   // `listener` runs periodically while the map database waits for space.
   void set_full_map_listener(Callback<void()> listener) {

@@ -57,6 +57,9 @@ struct Geometry {
     return std::min(divide_rounding_up(24 * kMiB / kBlockBytes, segment_blocks),
                     segment_count / 16);
   }
+  // The most that one checkpoint appends to the page log. Each unit of work, and each of as many
+  // moves, may change another page.
+  uint64_t get_max_checkpoint_bytes() const { return 2 * max_delta_work * kKiB; }
   bool is_data_segment(uint64_t segment) const { return segment > 0 && segment < segment_count; }
   // True if the range lies inside one segment other than the superblock's.
   bool is_data_extent(Address address, uint64_t block_count) const {

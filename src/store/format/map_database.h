@@ -77,6 +77,9 @@ class MapDatabase {
   virtual absl::Status check_files_exist() { return absl::OkStatus(); }
   // Counts all files, compactions included, since the database was opened.
   virtual uint64_t get_written_bytes() const = 0;
+  // The space that the map could still use after its last update, minus the most that its
+  // compactions may need. Negative if they may not fit. Does not block.
+  virtual int64_t get_headroom_bytes() const { return INT64_MAX; }
   // Updates wait while the file system is full. After the second call, they fail instead.
   virtual bool is_waiting_for_space() const = 0;
   virtual void stop_waiting_for_space() = 0;

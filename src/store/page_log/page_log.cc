@@ -74,8 +74,7 @@ absl::Status PageLog::verify_last_block(PageFile& file) const {
 
 void PageLog::begin_checkpoint(uint64_t number, const Geometry& geometry) {
   checkpoint_number_ = number;
-  // Each unit of work, and each of as many moves, may change another page.
-  max_checkpoint_bytes_ = 2 * geometry.max_delta_work * kKiB;
+  max_checkpoint_bytes_ = geometry.get_max_checkpoint_bytes();
   if (segments_.get_segment_count() == 0) segments_ = {choose_segment_blocks(geometry), 0};
 }
 

@@ -78,6 +78,11 @@ bool SpaceReserve::release_space() {
   return truncate(path_.c_str(), static_cast<off_t>(size_bytes_)) == 0;
 }
 
+uint64_t SpaceReserve::get_releasable_bytes() {
+  const std::scoped_lock lock(mutex_);
+  return size_bytes_ - std::min(size_bytes_, retained_bytes_);
+}
+
 void SpaceReserve::load_size() {
   std::error_code error;
   const uint64_t size_bytes = std::filesystem::file_size(path_, error);

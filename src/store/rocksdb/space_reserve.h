@@ -20,6 +20,7 @@ class SpaceReserve {
   void absorb_free_space();
   // Returns a part to the file system, or false if none is left.
   bool release_space();
+  uint64_t get_releasable_bytes();
   // Renames an empty spare file to `path`. Does nothing if none is left, or if `path` exists.
   void take_spare_file(const std::string& path);
 

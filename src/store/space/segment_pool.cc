@@ -13,6 +13,7 @@ constexpr uint64_t kUrgentSliceBlocks = 2 * kSliceBlocks;
 // of an allocation hardly depends on its size.
 constexpr uint64_t kDeallocationSliceBlocks = kMiB / kBlockBytes;
 constexpr uint64_t kMaxReservationSegments = 8;
+constexpr uint64_t kMaxLendCount = 32;  // In one call of free_space_for_map().
 constexpr Duration kPause = 1ms;
 constexpr Duration kWindow = 1s;
 constexpr Duration kRetryDelay = 1s;
@@ -68,13 +69,18 @@ void SegmentPool::schedule_maintenance() {
 }
 
 void SegmentPool::free_space_for_map() {
-  if (const std::optional<SegmentIndex> segment = segments_.lend_segment()) {
+  if (geometry_.is_thin) {
+    is_deallocation_requested_ = true;
+    return schedule_maintenance();
+  }
+  for (uint64_t count = std::clamp<uint64_t>(segments_.get_map_reserve_count(), 1, kMaxLendCount);
+       count > 0; --count) {
+    const std::optional<SegmentIndex> segment = segments_.lend_segment();
+    if (!segment) return;
     spdlog::warn("the store lends free segment {} to its map, which reduces its capacity",
                  *segment);
-    return deallocate_lent_segment(*segment);
+    deallocate_lent_segment(*segment);
   }
-  is_deallocation_requested_ = true;
-  schedule_maintenance();
 }
 
 void SegmentPool::free_space_for_writes() {

@@ -20,7 +20,7 @@ class SegmentPool {
   // Starts whatever the free segments now require.
   void schedule_maintenance();
   // Returns one reserved segment, because only a checkpoint can free more, but not the log's last.
-  // A preallocated store lends one instead.
+  // A preallocated store lends its map reserve instead, or one other segment.
   void free_space_for_map();
   // Returns one reserved segment, because a write to an unreserved one failed with ENOSPC.
   void free_space_for_writes();

@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kOverheadSegments = 4;
 // Lending leaves this many free, so that cleaning can resume.
 constexpr uint64_t kUnlentSegments = kLogReserveSegments + 2;
+// In a small store, a checkpoint is expected to add at most the capacity divided by this to the
+// map.
+constexpr uint64_t kCheckpointCapacityDivisor = 128;
 // A victim is the best of this many segments and of the emptiest one.
 constexpr size_t kVictimSampleCount = 256;
 // Per block, when half of the range of backpressure is used: 160 MB/s.
@@ -86,7 +89,7 @@ std::optional<SegmentIndex> SegmentTable::allocate(uint64_t spared_count) {
 }
 
 std::optional<SegmentIndex> SegmentTable::lend_segment() {
-  if (lent_count_ >= geometry_.max_lent_segments || get_free_count() <= kUnlentSegments) {
+  if (lent_count_ >= geometry_.max_lent_segments || free_.count_all() <= kUnlentSegments) {
     return std::nullopt;
   }
   count_lent_segment();
@@ -113,7 +116,21 @@ std::optional<SegmentIndex> SegmentTable::take_surplus_segment() {
 }
 
 void SegmentTable::count_lent_segment() {
-  nearly_full_blocks_ = compute_nearly_full_blocks(geometry_, replica_count_, ++lent_count_);
+  ++lent_count_;
+  if (map_deficit_count_ > 0) --map_deficit_count_;
+  if (map_reserve_count_ > 0) --map_reserve_count_;
+  update_nearly_full_blocks();
+}
+
+uint64_t SegmentTable::get_max_live_blocks() const {
+  return compute_max_live_blocks(geometry_, lent_count_ + map_reserve_count_);
+}
+
+void SegmentTable::update_nearly_full_blocks() {
+  const uint64_t map_count = lent_count_ + map_deficit_count_;
+  nearly_full_blocks_ = map_count > geometry_.max_lent_segments
+                            ? 0
+                            : compute_nearly_full_blocks(geometry_, replica_count_, map_count);
 }
 
 void SegmentTable::hold(SegmentIndex index) {
@@ -148,7 +165,7 @@ void SegmentTable::unpin(SegmentIndex index) {
 
 void SegmentTable::set_replica_count(uint64_t replica_count) {
   replica_count_ = replica_count;
-  nearly_full_blocks_ = compute_nearly_full_blocks(geometry_, replica_count, lent_count_);
+  update_nearly_full_blocks();
 }
 
 uint64_t SegmentTable::get_reservation_target() const {
@@ -208,6 +225,30 @@ void SegmentTable::finish_checkpoint() {
       std::clamp(surplus_count, cleaning_reserve_count_, geometry_.get_cleaning_reserve_segments());
 }
 
+void SegmentTable::update_map_reserve(int64_t headroom_bytes) {
+  if (geometry_.is_thin) return;
+  const uint64_t segment_bytes = geometry_.segment_blocks * kBlockBytes;
+  const auto checkpoint_bytes = static_cast<int64_t>(
+      std::min(geometry_.get_max_checkpoint_bytes(),
+               geometry_.get_block_count() * kBlockBytes / kCheckpointCapacityDivisor));
+  const auto deficit_bytes =
+      static_cast<uint64_t>(checkpoint_bytes - std::min(checkpoint_bytes, headroom_bytes));
+  map_deficit_count_ = divide_rounding_up(deficit_bytes, segment_bytes);
+  update_nearly_full_blocks();
+
+  // The reserve grows into the range of backpressure, so that guests cannot outpace it. It leaves
+  // the live data and the margin for appends in flight, so that overwrites continue.
+  const uint64_t usable_count = get_usable_count();
+  const uint64_t surplus_count =
+      usable_count - std::min(usable_count, get_level_segments(SpaceLevel::kNoFills));
+  const uint64_t limit_blocks =
+      compute_nearly_full_blocks(geometry_, replica_count_, lent_count_ + map_reserve_count_);
+  const uint64_t unused_count =
+      (limit_blocks - std::min(limit_blocks, live_blocks_)) / geometry_.segment_blocks;
+  map_reserve_count_ = std::min({map_deficit_count_, geometry_.max_lent_segments - lent_count_,
+                                 map_reserve_count_ + std::min(surplus_count, unused_count)});
+}
+
 bool SegmentTable::needs_checkpoint() const {
   return round_segment_count_ >= geometry_.get_cleaning_round_segments() ||
          get_free_count() <= get_level_segments(SpaceLevel::kBackpressure) || is_file_system_full();
@@ -233,8 +274,7 @@ double SegmentTable::get_position_between(SpaceLevel high, SpaceLevel low) const
 Duration SegmentTable::get_backpressure_delay() const {
   constexpr SpaceLevel kLevel = SpaceLevel::kBackpressure;
   // Waiting frees nothing in a store that is full of live data.
-  if (!is_free_space_below(kLevel) ||
-      live_blocks_ >= compute_max_live_blocks(geometry_, lent_count_))
+  if (!is_free_space_below(kLevel) || live_blocks_ >= get_max_live_blocks())
     return Duration::zero();
   const uint64_t usable_count = get_usable_count();
   if (usable_count <= kDataReserveSegments + 1) return kMaxBackpressureDelay;
@@ -249,7 +289,7 @@ uint64_t SegmentTable::get_level_segments(SpaceLevel level) const {
 }
 
 bool SegmentTable::has_space_for_catch_up() const {
-  return get_live_blocks() < compute_max_live_blocks(geometry_, lent_count_);
+  return get_live_blocks() < get_max_live_blocks();
 }
 
 bool SegmentTable::has_live_blocks(SegmentIndex index) const {

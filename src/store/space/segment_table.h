@@ -35,6 +35,9 @@ enum class GrowthState : uint8_t {
 // record, the cleaner. A segment is *checkpointed* once a checkpoint that began after its last
 // release has finished. Its live block count is then exact and can only fall, and recovery does not
 // replay it. A checkpointed segment without live blocks becomes free when no read *pins* it.
+//
+// Only a checkpoint frees segments, and it needs space for the map. So the *map reserve* withholds
+// from all other users the free segments that the map may have to borrow until the next one ends.
 class SegmentTable {
  public:
   // `on_allocation` runs inside each allocation.
@@ -49,8 +52,8 @@ class SegmentTable {
   // `spared_count` of those are free, or if no other is.
   std::optional<SegmentIndex> allocate(uint64_t spared_count = 0);
   // Removes a free segment from the capacity for the rest of this run, so that the caller can
-  // deallocate it for the map. Returns nothing at `max_lent_segments` or if cleaning needs the
-  // rest.
+  // deallocate it for the map. It is one of the map reserve, unless that is empty. Returns nothing
+  // at `max_lent_segments` or if cleaning needs the rest.
   std::optional<SegmentIndex> lend_segment();
   // The same for a segment with a hole, before finish_recovery(). Returns false unless it is free.
   bool restore_lent_segment(SegmentIndex index);
@@ -78,14 +81,22 @@ class SegmentTable {
   void set_live_blocks(SegmentIndex index, uint32_t live_blocks);
   bool mark_next_checkpointed();  // Returns false if none is left.
   void finish_checkpoint();
+  // Follows finish_checkpoint(). `headroom_bytes` is that of MapDatabase. If the map may need more
+  // than it can borrow, the store is nearly full. Does nothing in a thin store.
+  void update_map_reserve(int64_t headroom_bytes);
+  uint64_t get_map_reserve_count() const { return map_reserve_count_; }
+  bool is_limited_by_map() const { return map_deficit_count_ > 0 && is_nearly_full(); }
   // True if a cleaning round is complete, or if few are free.
   bool needs_checkpoint() const;
 
   FreeSegments& get_free_segments() { return free_; }
-  uint64_t get_free_count() const { return free_.count_all(); }
+  // Without the map reserve.
+  uint64_t get_free_count() const {
+    return free_.count_all() - std::min(free_.count_all(), map_reserve_count_);
+  }
   // The free segments whose writes need no space from the file system.
   uint64_t get_reserved_count() const {
-    return geometry_.is_thin ? free_.count_reserved() : free_.count_all();
+    return geometry_.is_thin ? free_.count_reserved() : get_free_count();
   }
   uint64_t get_round_segment_count() const { return round_segment_count_; }
   bool has_cleaned_segments() const { return cleaned_count_ > 0; }
@@ -149,6 +160,8 @@ class SegmentTable {
   Segment& get_segment(SegmentIndex index);
   double compute_victim_score(const Segment& segment) const;
   void count_lent_segment();
+  uint64_t get_max_live_blocks() const;
+  void update_nearly_full_blocks();
   void mark_checkpointed(SegmentIndex index);
   void mark_pending(SegmentIndex index);
 
@@ -156,6 +169,8 @@ class SegmentTable {
   Callback<void()> on_allocation_;
   uint64_t replica_count_ = 0;
   uint64_t lent_count_ = 0;
+  uint64_t map_deficit_count_ = 0;  // The segments that the map may have to borrow.
+  uint64_t map_reserve_count_ = 0;  // Grows to that, as far as cleaning and the live data allow.
   SegmentIndex last_sampled_index_ = 0;
   uint64_t nearly_full_blocks_;
   std::deque<Segment> segments_;  // Grows to the highest segment ever used.
