@@ -9,7 +9,8 @@ void FaultRecoveries::schedule_recovery(Callback<void()> recover) {
   const Duration max_duration = parameters_.max_fault_duration;
   const Duration duration = random.draw_boolean() ? random.draw_log_uniform(100us, max_duration)
                                                   : random.draw_duration(0s, max_duration);
-  scheduler_.schedule(duration, [this, id] { run_recovery(id); });
+  scheduler_.schedule(std::max(duration, parameters_.min_fault_duration),
+                      [this, id] { run_recovery(id); });
 }
 
 void FaultRecoveries::run_all_recoveries() {

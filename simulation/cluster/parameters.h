@@ -84,6 +84,7 @@ struct Parameters {
   std::vector<Fault> faults;
   std::vector<Command> commands;
   Duration mean_fault_interval{};
+  Duration min_fault_duration{};
   Duration max_fault_duration{};
   Duration mean_command_interval{};
   // Of a fault at one of a volume's hosts just after its record changed or it was released.

@@ -319,6 +319,10 @@ SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_lev
     parameters.takes_snapshots = seed % 3 == 0;
     parameters.creates_clones = seed % 6 == 0;
     if (seed % 30 == 0) focus_on_lost_clones(parameters);
+    if (seed % 24 == 0 && seed % 30 != 0) focus_on_deputies(parameters);
+    // A restore fills every window, and the verification of many at a low copy rate would time out.
+    parameters.runs_transfers =
+        seed % 9 == 0 && parameters.max_initial_chunk_count == Parameters().max_initial_chunk_count;
   });
   std::ignore = simulation.start_cluster() && simulation.run_faults() &&
                 simulation.check_recovery() && simulation.check_progress();
