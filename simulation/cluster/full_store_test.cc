@@ -66,6 +66,34 @@ TEST_P(FullStoreTest, OtherIncompleteCopyIsRemovedIfTheFirstHoldsAThirdCopy) {
       cluster->run_until([&] { return get_role(*full_hosts[0]) == proto::ROLE_UNSPECIFIED; }, 60s));
 }
 
+TEST_P(FullStoreTest, WritesThatOnlySparesHoldAreReadable) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  const SectorRange window = volume->data.get_windows().at(0);
+  Guest& guest = *cluster->find_guest(*volume);
+  guest.schedule_request(RequestKind::kWrite, window);
+  // A draining host takes a spare while writes wait, but no copy.
+  for (const auto& host : cluster->hosts) {
+    if (get_role(*host) != proto::ROLE_FULL)
+      simulation->get_operator().set_draining(host->get_name(), true);
+  }
+  ASSERT_TRUE(simulation->run_for(2s));
+  for (Host* host : {owner, first_peer, second_peer}) host->get_device().set_full(true);
+  ASSERT_TRUE(simulation->run_for(3s));
+  ASSERT_TRUE(run_request(*owner, RequestKind::kWrite, 10s));
+  // The rest of the window is only on the full members, and a partial write has to read its block.
+  for (const auto& [kind, sectors] : {std::pair(RequestKind::kRead, window),
+                                      {RequestKind::kGetExtents, window},
+                                      {RequestKind::kWrite, {0, 1}},
+                                      {RequestKind::kWriteZeroes, {0, kSectorsPerBlock}},
+                                      {RequestKind::kRead, window}}) {
+    guest.schedule_request(kind, sectors);
+    ASSERT_TRUE(simulation->run_for(1s));
+    ASSERT_TRUE(guest.is_idle());
+  }
+  for (const auto& host : cluster->hosts) host->get_device().set_full(false);
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, FullStoreTest, ::testing::Range<uint64_t>(1, 9));
 
 }  // namespace

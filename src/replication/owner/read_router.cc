@@ -182,6 +182,7 @@ void ReadRouter::handle_reply(const Attempt& attempt, const absl::Status& status
   if ((read->damaged & attempt.member) != 0 || is_trimmed || absl::IsOutOfRange(status)) {
     read->failed |= attempt.member;
     if (is_damaged_everywhere(*read)) return finish_read(attempt.read.slot, IoError::kDamaged, {});
+    merge_if_outdated_everywhere(attempt.read);
   }
   send_read(attempt.read, now);
 }
@@ -208,6 +209,28 @@ bool ReadRouter::is_damaged_everywhere(const Read& read) const {
   });
   return read.damaged != 0 && (full & ~lost & ~read.damaged) == 0 &&
          (candidates & ~lost & ~read.failed) == 0;
+}
+
+void ReadRouter::merge_if_outdated_everywhere(ReadId id) {
+  Read& read = reads_[id.slot];
+  const MemberMask copies =
+      links_.select([](const MemberLink& link) { return is_readable(link, Sequence()); });
+  if ((copies & ~read.failed) != 0 || (copies & ~read.damaged) == 0) return;
+  if (!read.merged_read) {
+    read.merged_read = std::make_unique<MergedRead>(loop_, read.query, stream_.get_commit_point(),
+                                                    [this, id] { finish_merged_read(id.slot); });
+  }
+  read.merged_read->request_slices(links_);
+}
+
+// The checks are those of a member's answer.
+void ReadRouter::finish_merged_read(Slot slot) {
+  const MergedRead& read = *reads_[slot].merged_read;
+  if (read.get_max_version() > stream_.get_commit_point() || !lease_.is_valid()) return;
+  const std::optional<Buffer> result = read.build_result();
+  if (!result) return;
+  if (reads_[slot].query.kind == ReadKind::kData) counts_.set_remote(counts_.remote() + 1);
+  finish_read(slot, IoError::kNone, result->bytes());
 }
 
 void ReadRouter::postpone_read(ReadId id) {

@@ -3,6 +3,7 @@
 #include "base/slot_pool.h"
 #include "proto/host_control.pb.h"
 #include "replication/owner/block_reader.h"
+#include "replication/owner/merged_read.h"
 #include "replication/owner/read_heat.h"
 #include "replication/owner/read_hedging.h"
 #include "replication/owner/read_lease.h"
@@ -13,6 +14,7 @@ namespace remora {
 // An owner's reads. Tries the local replica, then the others: a member answers only if it can show
 // that its blocks are current at the commit point. The lease is checked after the data is read.
 // A spare cannot show that, so it is asked only for a version that a damaged member has reported.
+// If every copy lacks committed writes, a MergedRead runs beside the further attempts.
 //
 // A read has no timeout. If a member is late, the next is asked too, and the first answer counts.
 class ReadRouter final : public BlockReader {
@@ -41,6 +43,7 @@ class ReadRouter final : public BlockReader {
     MemberMask damaged = 0;
     Sequence damaged_version{};  // The current version of a single block, from a damaged member.
     bool is_waiting = false;
+    std::unique_ptr<MergedRead> merged_read{};
   };
   using Slot = SlotPool<Read>::Slot;
   // Stays distinct when the slot is reused.
@@ -70,6 +73,8 @@ class ReadRouter final : public BlockReader {
   void handle_reply(const Attempt& attempt, const absl::Status& status, rpc::Payload reply);
   void record_answer(const Read& read, const Attempt& attempt, Instant now);
   bool is_damaged_everywhere(const Read& read) const;
+  void merge_if_outdated_everywhere(ReadId id);
+  void finish_merged_read(Slot slot);
   void postpone_read(ReadId id);
   void hedge_late_reads();
 
