@@ -23,5 +23,7 @@ With the fixes, seeds 1 to 10,000 pass. They finish 266 rollbacks, and make 23,3
 
 - With the usual distribution of durations, up to 10 s, 4 of 30 focused seeds had a deputy, and none of 125 found L73. Half of those
   durations are log-uniform, and so nearly all short. A minimum of 8 s gave a deputy to 19 of 50.
+- Seed 6744 of a later commit reported a write without three copies. Its first record had committed, and its last one waited through a partition,
+  in which a holder of the first was excluded and included again. The witness checker now counts an excluded member up to the record's `committed_sequence`.
 - Combining the focus with the one on many chunks wrote so much that `volume verify` exceeded the operator's timeout at that seed's copy rate.
   Seeds with many chunks now have neither addition.

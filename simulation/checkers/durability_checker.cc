@@ -178,7 +178,7 @@ bool DurabilityChecker::is_durable(const RecordHeader& header, ChunkIndex chunk)
   std::set<std::string> domains;
   for (const std::string_view host : hosts) domains.insert(get_domain(std::string(host)));
   if (domains.size() == 1 && !has_had_one_domain_) return false;
-  return hosts.size() >= kCopyCount && witnesses_.are_holders_announced(holders);
+  return hosts.size() >= kCopyCount && witnesses_.are_holders_announced(holders, header.sequence);
 }
 
 void DurabilityChecker::add_holdings(ReplicaId replica, uint64_t drop_count, Holdings holdings) {

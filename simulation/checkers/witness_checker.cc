@@ -24,12 +24,15 @@ bool WitnessChecker::is_provable(const metadata::VersionedVolume& volume) {
   });
 }
 
-bool WitnessChecker::are_holders_announced(const std::set<ReplicaId>& holders) {
+bool WitnessChecker::are_holders_announced(const std::set<ReplicaId>& holders, Sequence sequence) {
   provable_records_.remove_if([this](const auto& volume) { return !is_provable(volume); });
   for (const auto& [record, revision] : provable_records_) {
     std::set<std::string_view> hosts;
+    // A request is acknowledged with its last record, and a member may be excluded after its first.
+    const bool precedes_exclusions = sequence <= Sequence(record.committed_sequence());
     for (const proto::Member& member : record.members()) {
-      if (!member.is_excluded() && holders.contains(ReplicaId(member.replica_id())))
+      if ((!member.is_excluded() || precedes_exclusions) &&
+          holders.contains(ReplicaId(member.replica_id())))
         hosts.insert(member.host());
     }
     // A later exclusion or removal leaves fewer, but the latest membership has counted three.

@@ -17,8 +17,8 @@ class WitnessChecker {
 
   void handle_record_change(const metadata::VersionedVolume& volume, bool is_rebuilt);
   void observe_stored_record(ReplicaId replica, Revision revision);
-  // Returns whether each provable record lists `holders` on three hosts.
-  bool are_holders_announced(const std::set<ReplicaId>& holders);
+  // Returns whether each provable record lists the `holders` of `sequence` on three hosts.
+  bool are_holders_announced(const std::set<ReplicaId>& holders, Sequence sequence);
 
  private:
   // True if the replicas without a later record suffice for a proof of `volume`.
