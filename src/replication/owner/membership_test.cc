@@ -10,6 +10,7 @@
 #include "metadata/read_transaction.h"
 #include "proto/conversions.h"
 #include "replication/owner/member_exclusion.h"
+#include "replication/owner/takeover.h"
 #include "rpc/server.h"
 #include "simulation/io/simulated_key_value_store.h"
 #include "simulation/io/simulated_network.h"
@@ -190,6 +191,26 @@ TEST_F(PartialRemovalTest, IncompleteMemberAndSpareTogetherAreACopy) {
   members[kSpare].add_coverage(51, kCommitPoint);
   EXPECT_EQ(request_removal(/*counts_partial_copies=*/false), kRefused);
   EXPECT_EQ(request_removal(), absl::StatusCode::kOk);
+}
+
+using TakeoverWaitTest = PartialRemovalTest;
+
+TEST_F(TakeoverWaitTest, NoMemberIsAwaitedWhileAnotherHasNeitherAnsweredNorFailed) {
+  heartbeats.start_round();
+  scheduler.run_for(100ms);
+  const auto silence_member = [&](uint64_t id, MemberLink::State state) -> MemberLink& {
+    MemberLink& link = *links.find_link(ReplicaId(id));
+    link.state = state;
+    link.session.report.reset();
+    return link;
+  };
+  const MemberLink& failed = silence_member(1, MemberLink::State::kFailed);
+  silence_member(2, MemberLink::State::kFailed);
+  silence_member(3, MemberLink::State::kNew);
+  const Takeover takeover(host, volume.record, links, witnesses, stream, [] {});
+  EXPECT_FALSE(takeover.is_awaited(failed));
+  silence_member(3, MemberLink::State::kFailed);
+  EXPECT_TRUE(takeover.is_awaited(failed));
 }
 
 TEST_F(PartialRemovalTest, SpareKeepsWritesThatOnlyOneDomainHasCompletely) {

@@ -82,9 +82,15 @@ bool Takeover::has_enough_replies() const {
   return std::ssize(missing_hosts) + (can_missing_member_reply ? suspect_count : 0) < missing_limit;
 }
 
+bool Takeover::has_stragglers() const {
+  return links_.select([](const MemberLink& link) {
+    return link.state == MemberLink::State::kNew && !link.member.is_excluded();
+  }) != 0;
+}
+
+// A straggler's reply may suffice, and the placement service may abandon an awaited member.
 bool Takeover::is_awaited(const MemberLink& link) const {
-  return !end_ && link.state != MemberLink::State::kNew && is_missing(link) &&
-         !has_enough_replies();
+  return !end_ && is_missing(link) && !has_stragglers() && !has_enough_replies();
 }
 
 void Takeover::advance_seal() {
@@ -93,10 +99,7 @@ void Takeover::advance_seal() {
     seal_time_ = host_.loop.get_time();
     timer_.start(kStragglerTimeout, [this] { advance_seal(); });
   }
-  const MemberMask stragglers = links_.select([](const MemberLink& link) {
-    return link.state == MemberLink::State::kNew && !link.member.is_excluded();
-  });
-  if (stragglers != 0 && timer_.is_running()) return;
+  if (has_stragglers() && timer_.is_running()) return;
   fetch_records();
 }
 

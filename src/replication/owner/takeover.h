@@ -40,6 +40,8 @@ class Takeover {
   bool is_store_lost(const MemberLink& link) const;
   bool is_missing(const MemberLink& link) const;
   bool has_enough_replies() const;
+  // True while a member has neither answered nor failed.
+  bool has_stragglers() const;
   void fetch_records();
   void fetch_record(size_t index);
   absl::Status store_record(size_t index, const proto::ReadTailResponse& response, Bytes data);
