@@ -63,6 +63,8 @@ def add_rig_options(parser: argparse.ArgumentParser) -> None:
         help="I/O threads of each host, each on a core without a guest (default: 0, shared cores)")
     add("--unprivileged", action="store_true",
         help="give the daemons no capability, instead of those of the systemd unit")
+    add("--shared-generator", action="store_true",
+        help="run the generator like a guest: on the hosts' cores, without polling or priority")
     add("--distribution", choices=("zipf", "uniform"), default="zipf",
         help="of the database's writes (default: zipf)")
     add("--frontend", choices=("nbd", "vhost-user-blk"), default="nbd")

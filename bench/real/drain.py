@@ -99,11 +99,7 @@ class RigDrain:
         cluster.run_cli("copies resume")
 
         cluster.pin_io_threads()
-        first_core, *other_cores = self.layout.generator
-        ThreadPinner(generator.process.pid, {"guest-polling": first_core} if other_cores else {},
-                     other_cores or [first_core]).pin_new_threads()
-        # The neighbours' requests must not wait for the CLI commands that share their cores.
-        set_real_time_priority(generator.process.pid, "guest-sleeping")
+        self._pin_generator(generator.process.pid)
         guest_pids = start_busy_guests(
             self.layout.shared if "busy" in self.shape.conditions else [])
         host_pids = cluster.get_host_pids()
@@ -120,6 +116,16 @@ class RigDrain:
         print(thread_table, file=sys.stderr)
         return [*make_drain_figures(report, floor, snapshots),
                 *make_thread_figures(thread_rates)], checks
+
+    def _pin_generator(self, pid: int) -> None:
+        if self.options.shared_generator:
+            ThreadPinner(pid, {}, self.layout.shared).pin_new_threads()
+            return
+        first_core, *other_cores = self.layout.generator
+        ThreadPinner(pid, {"guest-polling": first_core} if other_cores else {},
+                     other_cores or [first_core]).pin_new_threads()
+        # The neighbours' requests must not wait for the CLI commands that share their cores.
+        set_real_time_priority(pid, "guest-sleeping")
 
     def _fill_and_age(self, cluster: RigCluster) -> Generator:
         command = make_command(
@@ -144,6 +150,7 @@ class RigDrain:
     def _start_generator(self) -> Generator:
         """Returns once it has filled its volumes."""
         options = self.options
+        is_polling = len(self.layout.generator) > 1 and not options.shared_generator
         generator = Generator(make_pinned_command(self._get_preparation_cores(), make_command(
             options.generator,
             f"drain --interactive --json --quiet --mode {options.mode} "
@@ -155,7 +162,7 @@ class RigDrain:
             f"--neighbour-rate {max(options.write_rate * NEIGHBOUR_WRITES_PER_WRITE, 1)} "
             f"--frontend {options.frontend} --duration {options.duration} --seed {self.run.seed} "
             f"--warm-up {options.duration} --copy-timeout {options.copy_timeout} "
-            f"--polling {'on' if len(self.layout.generator) > 1 else 'off'}",
+            f"--polling {'on' if is_polling else 'off'}",
             "--remora", self.cli_path, "--cluster", CLUSTER_DIRECTORY,
             "--output", self.run.report_path)))
         generator.wait_for_step("prepared")
