@@ -96,7 +96,9 @@ void WorkerPool::run_tasks() {
   const ThreadCreationRetryScope task_scope;
   while (Callback<void()> next = wait_for_task()) {
     next();
-    if (priority) priority->enforce_budget();
+    if (!priority) continue;
+    priority->set_suspended(!is_real_time_needed);
+    priority->enforce_budget();
   }
 }
 

@@ -38,6 +38,16 @@ def list_threads_on_cores(cluster, cores):
                   for thread in list_threads(process["pid"]) if thread[2] & set(cores))
 
 
+@contextlib.contextmanager
+def load_core(core):
+    """Beside one process, a thread with few requests can get the core at each wake-up."""
+    with contextlib.ExitStack() as stack:
+        for _ in range(8):
+            command = ["taskset", "-c", str(core), "sha1sum", "/dev/zero"]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        yield
+
+
 def replace_reserved_cores(cluster, host, text):
     path = cluster.directory / "config" / f"{host}.toml"
     lines = [line for line in path.read_text().splitlines() if "reserved_cores" not in line]
@@ -46,15 +56,27 @@ def replace_reserved_cores(cluster, host, text):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="real-time priority requires CAP_SYS_NICE")
 @pytest.mark.parametrize("user, io_policy", [(None, os.SCHED_RR), ("nobody", os.SCHED_OTHER)])
-def test_io_threads_have_real_time_priority_if_it_is_permitted(user, io_policy):
+def test_waiting_io_threads_have_real_time_priority_if_it_is_permitted(user, io_policy):
     with run_cluster("--nodes 3 --io-threads 2", user) as cluster:
-        create_filled_guest(cluster).check_range(0, MIB)
+        os.sched_setaffinity(0, CORES[:1])  # The daemon then judges only this core.
+        try:
+            cluster.restart("host0")
+        finally:
+            os.sched_setaffinity(0, CORES)
+        guest = create_filled_guest(cluster)
         pid = cluster.get_processes()["host0"]["pid"]
 
         def get_policies(*prefixes):
             return {policy for name, policy, _ in list_threads(pid) if name.startswith(prefixes)}
 
-        wait_until(lambda: get_policies("io0", "io1") == {io_policy}, description="the policy")
+        def read_and_get_io_policies():
+            for _ in range(20):
+                guest.check_range(0, MIB)
+            return get_policies("io0", "io1")
+
+        with load_core(CORES[0]):
+            wait_until(read_and_get_io_policies, lambda policies: policies == {io_policy},
+                       "the policy")
         assert get_policies("remorad", "bulk", "rocksdb", "log-writer") == {os.SCHED_OTHER}
 
 
@@ -128,10 +150,6 @@ def test_status_reports_a_thread_that_shares_its_reserved_core():
             return [condition["message"] for condition in cluster.run("status")["conditions"]
                     if (condition["code"], condition["subject"]) == ("core_wait", "host host0")]
 
-        # Beside one process, a thread with few requests can get the core at each wake-up.
-        with contextlib.ExitStack() as stack:
-            for _ in range(8):
-                command = ["taskset", "-c", str(CORES[0]), "sha1sum", "/dev/zero"]
-                stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        with load_core(CORES[0]):
             (message,) = wait_until(read_and_list_messages, description="`core_wait`")
         assert "io0 waited" in message and f"reserved_cores={CORES[0]}" in message
