@@ -1,7 +1,6 @@
 // How a thread that guests' requests wait for gets a core. See journal/shared-cores.md.
 #pragma once
 
-#include <atomic>
 #include <chrono>
 
 #include "base/real_time_budget.h"
@@ -13,9 +12,6 @@ std::chrono::nanoseconds get_processor_time();
 
 // Undoes an ElevatedPriority that the calling thread has inherited from its creator.
 void reset_thread_priority();
-
-// The owner of each ElevatedPriority suspends it while this is false. See PriorityPolicy.
-inline constinit std::atomic<bool> is_real_time_needed = true;
 
 // While an instance exists, its thread preempts ordinary threads when it wakes. It has the lowest
 // priority of SCHED_RR within a RealTimeBudget, which requires CAP_SYS_NICE or RLIMIT_RTPRIO.

@@ -96,9 +96,7 @@ void WorkerPool::run_tasks() {
   const ThreadCreationRetryScope task_scope;
   while (Callback<void()> next = wait_for_task()) {
     next();
-    if (!priority) continue;
-    priority->set_suspended(!is_real_time_needed);
-    priority->enforce_budget();
+    if (priority) priority->enforce_budget();
   }
 }
 

@@ -21,12 +21,15 @@ CoreWaitMonitor::CoreWaitMonitor(Callback<LoopThreadUsages()> read_usages,
 
 std::string CoreWaitMonitor::poll_core_wait(Instant now) {
   if (now < sample_time_ + kMinSampleInterval) return description_;
-  const Duration interval = usages_.empty() ? kMinSampleInterval : now - sample_time_;
-  sample_time_ = now;
-  const LoopThreadUsages previous = std::exchange(usages_, read_usages_());
-  const auto [name, percent] = find_longest_wait(previous, usages_, interval);
+  const Instant previous_time = std::exchange(sample_time_, now);
+  int64_t longest_percent = kMinWaitPercent - 1;
   description_.clear();
-  if (percent >= kMinWaitPercent) {
+  for (const auto& [name, previous] : std::exchange(usages_, read_usages_())) {
+    if (!name.starts_with("io") || !usages_.contains(name)) continue;
+    const int64_t percent =
+        100 * (usages_.at(name).waiting_time - previous.waiting_time) / (now - previous_time);
+    if (percent <= longest_percent) continue;
+    longest_percent = percent;
     description_ = fmt::format(
         "its thread {} waited for a core for {}% of the time, which delays requests; {}", name,
         percent, advice_);

@@ -38,7 +38,7 @@ absl::StatusOr<std::unique_ptr<ReactorThreads>> ReactorThreads::create(
   }
   result->volume_loops_ =
       std::make_unique<VolumeLoops>(control, network, result->get_io_reactors(), store_count,
-                                    /*has_reserved_cores=*/!reserved_cores.empty());
+                                    /*may_join_stores=*/reserved_cores.empty());
   return result;
 }
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread_cores.h"
-#include "base/thread_priority.h"
 #include "network/tls_network.h"
 #include "os/files.h"
 
@@ -25,10 +24,10 @@ std::vector<size_t> choose_initial_threads(size_t thread_count, size_t store_cou
 }  // namespace
 
 VolumeLoops::VolumeLoops(Reactor& control, Network& network, std::vector<Reactor*> reactors,
-                         size_t store_count, bool has_reserved_cores)
+                         size_t store_count, bool may_join_stores)
     : control_(control),
       reactors_(std::move(reactors)),
-      has_reserved_cores_(has_reserved_cores),
+      may_join_stores_(may_join_stores),
       balancer_(choose_initial_threads(reactors_.size(), store_count)),
       sample_time_(control.get_time()),
       thread_durations_(reactors_.size()),
@@ -59,10 +58,6 @@ void VolumeLoops::sample_idle_cores() {
   const bool has_idle_cores =
       idle_core_monitor_.has_idle_cores(read_file("/proc/stat").value_or(""));
   for (Reactor* reactor : reactors_) reactor->set_idle_cores(has_idle_cores);
-  // On reserved cores only the workers have the priority, and their wait is not measured.
-  is_real_time_needed =
-      has_reserved_cores_ || priority_policy_.needs_real_time(
-                                 control_.get_time(), read_loop_thread_usages(), has_idle_cores);
   idle_core_timer_.start(kIdleCoreSampleInterval, [this] { sample_idle_cores(); });
 }
 
@@ -83,7 +78,7 @@ void VolumeLoops::balance_loops() {
   for (size_t index = 0; index < kLoopCount; ++index) {
     samples[index].load = sample_load(loops_[index], loop_durations_[index]);
     const auto peer = std::ranges::find(reactors_, loops_[index].get_peer_reactor());
-    if (!has_reserved_cores_ && peer != reactors_.end())
+    if (may_join_stores_ && peer != reactors_.end())
       samples[index].peer_thread_index = peer - reactors_.begin();
   }
   for (const size_t index : balancer_.plan_moves(std::move(thread_loads), samples)) {

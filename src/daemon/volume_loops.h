@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "daemon/idle_core_monitor.h"
-#include "daemon/priority_policy.h"
 #include "node/node_threads.h"
 #include "reactor/loop_balancer.h"
 #include "reactor/movable_loop.h"
@@ -11,17 +10,17 @@
 namespace remora {
 
 // The event loops of a host's volumes, which it moves between the I/O threads by their load.
-// Also tells those threads whether the host has idle cores, and whether they need priority.
+// Also tells those threads whether the host has idle cores.
 // Thread ownership: the control thread.
 class VolumeLoops {
  public:
   // Further volumes share loops. Each loop has its own connections, which a restart must open.
   static constexpr size_t kLoopCount = 32;
 
-  // All arguments outlive this object. Stores run on the first `store_count` reactors. Without
-  // `has_reserved_cores`, a volume with a light load moves to its local store's thread.
+  // All arguments outlive this object. Stores run on the first `store_count` reactors. With
+  // `may_join_stores`, a volume with a light load moves to its local store's thread.
   VolumeLoops(Reactor& control, Network& network, std::vector<Reactor*> reactors,
-              size_t store_count, bool has_reserved_cores);
+              size_t store_count, bool may_join_stores);
 
   std::vector<NodeThread> get_node_threads();
   MovableLoop& get_loop(size_t index) { return loops_[index]; }  // Thread-safe.
@@ -34,7 +33,7 @@ class VolumeLoops {
 
   Reactor& control_;
   const std::vector<Reactor*> reactors_;
-  const bool has_reserved_cores_;
+  const bool may_join_stores_;
   LoopBalancer balancer_;
   std::deque<MovableLoop> loops_;
   std::vector<std::unique_ptr<Network>> networks_;
@@ -44,7 +43,6 @@ class VolumeLoops {
   std::array<Duration, kLoopCount> loop_durations_{};
   Timer timer_;
   IdleCoreMonitor idle_core_monitor_;
-  PriorityPolicy priority_policy_;
   Timer idle_core_timer_;
 };
 

@@ -31,15 +31,4 @@ LoopThreadUsages read_loop_thread_usages() {
   return usages;
 }
 
-CoreWait find_longest_wait(const LoopThreadUsages& previous, const LoopThreadUsages& current,
-                           Duration interval) {
-  CoreWait longest;
-  for (const auto& [name, usage] : previous) {
-    if (!name.starts_with("io") || !current.contains(name)) continue;
-    const int64_t percent = 100 * (current.at(name).waiting_time - usage.waiting_time) / interval;
-    if (percent > longest.percent) longest = {name, percent};
-  }
-  return longest;
-}
-
 }  // namespace remora

@@ -20,12 +20,4 @@ void register_loop_thread(const std::string& name);
 // Omits the threads that have exited.
 LoopThreadUsages read_loop_thread_usages();
 
-struct CoreWait {
-  std::string thread_name;
-  int64_t percent = 0;
-};
-// Returns the I/O thread that waited longest between two samples that are `interval` apart.
-CoreWait find_longest_wait(const LoopThreadUsages& previous, const LoopThreadUsages& current,
-                           Duration interval);
-
 }  // namespace remora

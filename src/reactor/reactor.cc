@@ -212,7 +212,7 @@ bool Reactor::prepare_wait() {
   if (!is_busy) last_idle_time_ = now;
   if (now - last_idle_time_ > kHugePageBusyDuration) Buffer::use_huge_pages();
   const bool has_idle_cores = has_idle_cores_;
-  if (priority_) priority_->set_suspended(has_idle_cores || !is_real_time_needed);
+  if (priority_) priority_->set_suspended(has_idle_cores);
   const bool is_requested =
       (is_polling_requested(now) || load_detector_.has_high_load(now, get_busy_duration())) &&
       has_idle_cores;

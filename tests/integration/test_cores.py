@@ -56,7 +56,7 @@ def replace_reserved_cores(cluster, host, text):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="real-time priority requires CAP_SYS_NICE")
 @pytest.mark.parametrize("user, io_policy", [(None, os.SCHED_RR), ("nobody", os.SCHED_OTHER)])
-def test_waiting_io_threads_have_real_time_priority_if_it_is_permitted(user, io_policy):
+def test_io_threads_of_a_busy_host_have_real_time_priority_if_it_is_permitted(user, io_policy):
     with run_cluster("--nodes 3 --io-threads 2", user) as cluster:
         os.sched_setaffinity(0, CORES[:1])  # The daemon then judges only this core.
         try:
