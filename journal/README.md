@@ -32,6 +32,9 @@ these files name are language models.
 - [command-tokens](command-tokens.md): Revoking a swap that a failed command has sent.
 - [replica-reuse](replica-reuse.md): Repairing into a retained replica.
 - [loss-after-repair](loss-after-repair.md): Why a volume needed a salvage just after its repair.
+- [commit-across-domains](commit-across-domains.md): Why a commit needs two domains, or two zones.
+- [command-preconditions](command-preconditions.md): Enforcing a command's preconditions in its swap.
+- [snapshot-dependents](snapshot-dependents.md): How a snapshot's members know of its clones.
 
 ## Store and devices
 
@@ -91,6 +94,8 @@ these files name are language models.
 - [vhost-user-connection-state](vhost-user-connection-state.md): A vhost-user connection that outlasts any crash.
 - [libvirt-hot-plug](libvirt-hot-plug.md): Adding a volume to a running domain.
 - [openstack](openstack.md): Who decides ownership under Cinder and Nova, and what their calls cost.
+- [client-descriptors](client-descriptors.md): Every descriptor that a client can pass, and what it could block.
+- [cinder-deletion-records](cinder-deletion-records.md): What permits the Cinder driver to destroy data.
 
 ## Threads, network and latency
 
@@ -142,6 +147,7 @@ these files name are language models.
 - [test-review](test-review.md): Whether changed tests stayed as strict.
 - [hung-test](hung-test.md): A test that blocked CI for 32 minutes.
 - [contract-limits](contract-limits.md): Which limits no design removes.
+- [flaky-tests](flaky-tests.md): Tests that failed only on a loaded machine.
 
 ## Benchmarks
 

@@ -10,23 +10,48 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 |---|---|---|
 | [N47](N47-revoked-server-certificate.md) | A client's directory lacks the revocation of a server's certificate | That server can give the client false answers, but executes no command |
 | [G1](G1-refused-record.md), [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md), [G85](G85-full-thin-store-stops-cleaning.md) | A cluster is above 80%, a guest grows faster than copies move, or a thin store's file system is full | Growing volumes wait for space that the cluster has elsewhere. On a full file system all writes wait, and sometimes discards |
+| L103 | `virsh restore` gets the image of a memory snapshot, after which the same instance has written | The guest corrupts its file systems |
+| [P19](P19-real-time-priority.md) | A guest's thread shares cores with real-time I/O threads | Its write p99 rises to 30 ms |
+| [L80](L80-one-domain-acknowledges.md), rest | A domain with three members is lost during a move; a takeover reaches only one domain | The volume needs a salvage; the adopted writes are in that domain only |
+| [G95](G95-planner-does-not-finish.md), rest | A repair's targets keep dying until the volume lists 15 members | It waits for one to return |
+| [A18](A18-block-status-delays-other-volumes.md), rest | An NBD client floods `BLOCK_STATUS` | Other volumes of its thread are delayed |
 | [G16](G16-crash-under-a-running-guest.md) | A daemon crashes under a libvirt domain with NBD disks | The guest pauses, or gets errors |
 | [G62](G62-retained-replica-blocks-repair.md) | A repair fits only in place of a replica that was removed before a metadata recovery | It waits for space |
 | [G52](G52-removed-hosts-in-a-backup.md) | A recovery uses a backup from before a `host remove` that ran under 0.4.0 | That host needs `--lost` |
-| [P1](P1-limit-lengthens-pause.md), [P16](P10-copies-delay-guests.md) | An NBD volume outside libvirt has an I/O limit; many hosts copy on one disk | The pause can exceed 50 ms |
+| [P1](P1-limit-lengthens-pause.md), [P16](P10-copies-delay-guests.md) | An NBD volume has an I/O limit (with an iothread, also under libvirt: P27); many hosts copy on one disk | The pause can exceed 50 ms |
 | [P10](P10-copies-delay-guests.md) | A repair runs on a device that cannot serve both its guests and a quarter of `copy_rate_min` | Guests' requests are delayed |
 
 These have no report of their own:
 
 | Trigger | Effect |
 |---|---|
-| After an unnoticed rollback of etcd, every clone that the old state lists is deleted or flattened, or three of the parent's hosts are silent | A deletion of the parent destroys a clone's inherited blocks. See [the audit](../promise-audit.md#not-covered-in-050). |
-| The same rollback, after all members of a volume were replaced | `volume delete` passes its check for lost snapshots. The clone was intact after the recovery in 4 of 4 runs. |
-| An unpinned guest thread runs on a host without an idle core | It [waits behind real-time I/O threads](../send-offload.md#do-real-time-threads-starve-others). |
 | `volume salvage --to` gets more data than fits | It does not check that before it copies. |
 | `volume restore` runs on another machine than that of `--host` | It fails only after it has verified the whole chain. |
 | `snapshot send` | The event log shows it as `volume export`. |
 | One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
+
+Independent model testers have shown these on the real programs. No fix has been tried, and they have no test yet. The causes come from reading.
+
+| Id | Bug | Cause |
+|---|---|---|
+| W141 | `salvage` calls a half-received volume complete | It reads the record only before its survey |
+| W140 | A saved guest misses a growth by a multiple of 8,191 sectors | The ring holds a 13-bit hash of the size |
+| W142 | The documented retention job exits with 0 when `merge-export` fails | A pipeline hides the status |
+| W143 | A copy with a damaged page of the block map counts as durable | The scrub never reads the pages |
+| G144 | Snapshots and clones of an unproven volume cannot be salvaged | Their sources are refused with the record |
+| G145 | Concurrent exports time out at a low copy rate | The throttle serves started chunks first, and a repeated slice joins the end of its queue |
+| G146 | The documented restore of a nightly chain exceeds `max_overcommit` | It keeps every received snapshot |
+| G147 | A clone's export fails on a damaged block of the parent that it has overwritten | It copies the whole parent first |
+| G148 | Concurrent deletions of one volume's snapshots expire | Conflicting swaps repeat without a queue |
+| G149 | `max_overcommit` refuses `salvage --to` | The lost volume still counts, and its dead hosts do not |
+| G150 | Writes that only spares hold cannot be read while no copy has space | A read asks spares only for damaged blocks |
+| G151 | A clone migrates to a host that cannot reach its parent | The probe covers only its own members |
+| G152 | A clone's reads wait without etcd, beside two online copies of its parent | The cache reloads the members only when all have failed |
+| G153 | One unreadable block keeps other volumes' copies from a host | Its repair counts as running for ever |
+| P34 | Exports of clones and snapshots, and streams, ignore the copy rate | They use the guests' reader |
+| P35 | A repeated rollback rewrites what earlier ones restored | It lists every version above the snapshot's |
+
+G8, G93, G94, G98 to G116, G118, G119, G121, W103 to W108, W111 to W115, W117, W119 to W123, P20, P21, P23 to P26, P29, P30 and P32 are open in the same way. The README's known issues summarize them.
 
 ## All reports
 
@@ -45,19 +70,17 @@ These have no report of their own:
   [L27-stale-permission-to-claim](L27-stale-permission-to-claim.md), [L28-fenced-owner-returns](L28-fenced-owner-returns.md),
   [L29-late-discard](L29-late-discard.md), [L30-refused-copy](L30-refused-copy.md), [L31-repeated-generation](L31-repeated-generation.md),
   [L32-deleted-log](L32-deleted-log.md), [L33-salvage-omits-successor-write](L33-salvage-omits-successor-write.md),
-  [L34-takeover-abandons-missing-stores](L34-takeover-abandons-missing-stores.md),
-  [L35-cleanup-deletes-restored-volume](L35-cleanup-deletes-restored-volume.md), [L36-base-replaced-during-restore](L36-base-replaced-during-restore.md),
-  [L37-fenced-domain-migrates](L37-fenced-domain-migrates.md), [L38-nbd-destination-after-failed-migration](L38-nbd-destination-after-failed-migration.md),
-  [L39-abort-during-detach](L39-abort-during-detach.md), [L39-stale-source-keeps-disk](L39-stale-source-keeps-disk.md),
-  [L40-reload-forgets-paused-guest](L40-reload-forgets-paused-guest.md), [L41-late-removal](L41-late-removal.md),
-  [L42-restore-reopened-image](L42-restore-reopened-image.md), [L43-restore-holds-volume](L43-restore-holds-volume.md),
+  [L34-takeover-abandons-missing-stores](L34-takeover-abandons-missing-stores.md), [L35-cleanup-deletes-restored-volume](L35-cleanup-deletes-restored-volume.md),
+  [L36-base-replaced-during-restore](L36-base-replaced-during-restore.md), [L37-fenced-domain-migrates](L37-fenced-domain-migrates.md),
+  [L38-nbd-destination-after-failed-migration](L38-nbd-destination-after-failed-migration.md), [L39-abort-during-detach](L39-abort-during-detach.md),
+  [L39-stale-source-keeps-disk](L39-stale-source-keeps-disk.md), [L40-reload-forgets-paused-guest](L40-reload-forgets-paused-guest.md),
+  [L41-late-removal](L41-late-removal.md), [L42-restore-reopened-image](L42-restore-reopened-image.md), [L43-restore-holds-volume](L43-restore-holds-volume.md),
   [L44-unopened-store-is-unsurveyed](L44-unopened-store-is-unsurveyed.md), [L45-write-of-a-disconnected-client](L45-write-of-a-disconnected-client.md),
   [L46-removal-during-an-etcd-disk-stall](L46-removal-during-an-etcd-disk-stall.md), [L47-deleted-map](L47-deleted-map.md),
   [L48-outdated-tombstone](L48-outdated-tombstone.md), [L49-rolled-back-store-surveyed](L49-rolled-back-store-surveyed.md),
   [L50-outdated-salvage](L50-outdated-salvage.md), [L51-slow-hook](L51-slow-hook.md), [L52-import-signature-variants](L52-import-signature-variants.md),
   [L53-fenced-source-takes-volume-back](L53-fenced-source-takes-volume-back.md), [L54-replacement-on-previous-version](L54-replacement-on-previous-version.md),
-  [L55-nbd-write-repeated-over-a-zeroing](L55-nbd-write-repeated-over-a-zeroing.md),
-  [L56-absent-hosts-counted-as-removed](L56-absent-hosts-counted-as-removed.md),
+  [L55-nbd-write-repeated-over-a-zeroing](L55-nbd-write-repeated-over-a-zeroing.md), [L56-absent-hosts-counted-as-removed](L56-absent-hosts-counted-as-removed.md),
   [L57-replaced-store-counted-as-surveyed](L57-replaced-store-counted-as-surveyed.md),
   [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md), [L60-corrupt-tail-record](L60-corrupt-tail-record.md),
   [L61-image-marked-corrupt](L61-image-marked-corrupt.md), [L62-export-opened-for-writing](L62-export-opened-for-writing.md),
@@ -65,18 +88,27 @@ These have no report of their own:
   [L65-repeated-write-behind-the-budget](L65-repeated-write-behind-the-budget.md), [L66-omitted-volume-deletes-itself](L66-omitted-volume-deletes-itself.md),
   [L67-superseded-tombstones](L67-superseded-tombstones.md), [L68-replayed-tombstones](L68-replayed-tombstones.md),
   [L69-saved-state-on-a-recreated-volume](L69-saved-state-on-a-recreated-volume.md), [L70-hidepid-hides-qemu](L70-hidepid-hides-qemu.md),
-  [L71-format-erases-evidence-of-loss](L71-format-erases-evidence-of-loss.md), [L72-failed-freeze-is-forgotten](L72-failed-freeze-is-forgotten.md).
+  [L71-format-erases-evidence-of-loss](L71-format-erases-evidence-of-loss.md), [L72-failed-freeze-is-forgotten](L72-failed-freeze-is-forgotten.md),
+  [L73-write-completed-by-sequence](L73-write-completed-by-sequence.md), [L74-flatten-releases-needed-ancestor](L74-flatten-releases-needed-ancestor.md),
+  [L75-attach-entered-rollback](L75-attach-entered-rollback.md), [L76-rollback-permits-parent-deletion](L76-rollback-permits-parent-deletion.md),
+  [L77-recovery-permits-parent-deletion](L77-recovery-permits-parent-deletion.md), [L78-outdated-leader-deletes-parent](L78-outdated-leader-deletes-parent.md),
+  [L79-durability-ignores-ancestors](L79-durability-ignores-ancestors.md), [L80-one-domain-acknowledges](L80-one-domain-acknowledges.md),
+  [L81-L82-salvage-omits-ancestors](L81-L82-salvage-omits-ancestors.md), [L83-forwarded-reads-skipped-barriers](L83-forwarded-reads-skipped-barriers.md),
+  [L84-guest-undoes-migrate-command](L84-guest-undoes-migrate-command.md), [L85-pause-outlives-its-process](L85-pause-outlives-its-process.md),
+  [L86-two-lost-stores-of-three](L86-two-lost-stores-of-three.md), [L87-late-swap-error](L87-late-swap-error.md), [L88-restored-database](L88-restored-database.md),
+  [L89-unmanaged-snapshot](L89-unmanaged-snapshot.md), [L90-last-connection-keeps-a-writer](L90-last-connection-keeps-a-writer.md),
+  [L97-operators-clone-snapshot](L97-operators-clone-snapshot.md), [L98-unconfirmed-cinder-snapshot](L98-unconfirmed-cinder-snapshot.md),
+  [L104-hot-plug-beside-a-running-source](L104-hot-plug-beside-a-running-source.md), [L105-start-adopts-a-connected-client](L105-start-adopts-a-connected-client.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
-  [W6-deadline-after-authorization](W6-deadline-after-authorization.md),
-  [W7-unknown-outcome-of-a-direct-migration](W7-unknown-outcome-of-a-direct-migration.md), [W8-resume-after-a-takeover](W8-resume-after-a-takeover.md),
-  [W9-hook-infers-vm-state](W9-hook-infers-vm-state.md), [W12-refused-start-takes-boot-disk](W12-refused-start-takes-boot-disk.md),
-  [W14-deposed-leader-keeps-serving](W14-deposed-leader-keeps-serving.md), [W15-safe-to-reboot-without-spare](W15-safe-to-reboot-without-spare.md),
-  [W16-grant-misses-migration](W16-grant-misses-migration.md), [W17-resumed-source-ignores-grant](W17-resumed-source-ignores-grant.md),
-  [W18-hook-outlives-cycle](W18-hook-outlives-cycle.md), [W19-grant-without-holder](W19-grant-without-holder.md),
-  [W20-W22-deleted-volumes-return](W20-W22-deleted-volumes-return.md), [W21-foreign-backup](W21-foreign-backup.md),
-  [W24-revived-policies](W24-revived-policies.md), [W25-two-hosts-fence-one-owner](W25-two-hosts-fence-one-owner.md),
+  [W6-deadline-after-authorization](W6-deadline-after-authorization.md), [W7-unknown-outcome-of-a-direct-migration](W7-unknown-outcome-of-a-direct-migration.md),
+  [W8-resume-after-a-takeover](W8-resume-after-a-takeover.md), [W9-hook-infers-vm-state](W9-hook-infers-vm-state.md),
+  [W12-refused-start-takes-boot-disk](W12-refused-start-takes-boot-disk.md), [W14-deposed-leader-keeps-serving](W14-deposed-leader-keeps-serving.md),
+  [W15-safe-to-reboot-without-spare](W15-safe-to-reboot-without-spare.md), [W16-grant-misses-migration](W16-grant-misses-migration.md),
+  [W17-resumed-source-ignores-grant](W17-resumed-source-ignores-grant.md), [W18-hook-outlives-cycle](W18-hook-outlives-cycle.md),
+  [W19-grant-without-holder](W19-grant-without-holder.md), [W20-W22-deleted-volumes-return](W20-W22-deleted-volumes-return.md),
+  [W21-foreign-backup](W21-foreign-backup.md), [W24-revived-policies](W24-revived-policies.md), [W25-two-hosts-fence-one-owner](W25-two-hosts-fence-one-owner.md),
   [W26-fence-of-an-older-release](W26-fence-of-an-older-release.md), [W27-damage-marks-after-a-crash](W27-damage-marks-after-a-crash.md),
   [W28-lazy-unmount](W28-lazy-unmount.md), [W29-read-state-of-a-removed-member](W29-read-state-of-a-removed-member.md),
   [W30-resize-of-a-saved-guest](W30-resize-of-a-saved-guest.md), [W32-discard-exit-code](W32-discard-exit-code.md),
@@ -105,21 +137,29 @@ These have no report of their own:
   [W79-repeated-recovery-restores-a-deleted-volume](W79-repeated-recovery-restores-a-deleted-volume.md),
   [W80-undone-resize-confirmed](W80-undone-resize-confirmed.md), [W81-resized-new-volume-counts-as-attached](W81-resized-new-volume-counts-as-attached.md),
   [W82-W83-confirmed-deletion-undone](W82-W83-confirmed-deletion-undone.md), [W84-resize-beside-a-deletion](W84-resize-beside-a-deletion.md),
-  [W85-false-lost-writes-after-an-upgrade](W85-false-lost-writes-after-an-upgrade.md),
-  [W86-deleted-volume-returns-unproven](W86-deleted-volume-returns-unproven.md), [W87-outdated-list-after-a-recovery](W87-outdated-list-after-a-recovery.md),
-  [W90-G77-G78-simulator-finds](W90-G77-G78-simulator-finds.md), [W91-fence-of-a-source-ends-its-destination](W91-fence-of-a-source-ends-its-destination.md),
+  [W85-false-lost-writes-after-an-upgrade](W85-false-lost-writes-after-an-upgrade.md), [W86-deleted-volume-returns-unproven](W86-deleted-volume-returns-unproven.md),
+  [W87-outdated-list-after-a-recovery](W87-outdated-list-after-a-recovery.md), [W90-G77-G78-simulator-finds](W90-G77-G78-simulator-finds.md),
+  [W91-fence-of-a-source-ends-its-destination](W91-fence-of-a-source-ends-its-destination.md),
   [W92-unfinished-recovery-counted-as-a-deletion](W92-unfinished-recovery-counted-as-a-deletion.md),
   [W93-fence-counts-the-sources-writes](W93-fence-counts-the-sources-writes.md), [W94-G80-restarted-destination](W94-G80-restarted-destination.md),
   [W95-failed-second-migration](W95-failed-second-migration.md), [W96-delayed-claim](W96-delayed-claim.md),
   [W97-salvage-of-an-unfinished-restore](W97-salvage-of-an-unfinished-restore.md), [W98-start-during-a-takeover](W98-start-during-a-takeover.md),
   [W99-another-domain-splits-a-release](W99-another-domain-splits-a-release.md), [W100-request-accepted-after-a-pause](W100-request-accepted-after-a-pause.md),
-  [W101-W102-owner-misses-a-late-swap](W101-W102-owner-misses-a-late-swap.md).
+  [W101-W102-owner-misses-a-late-swap](W101-W102-owner-misses-a-late-swap.md), [W109-deletion-passes-without-answer](W109-deletion-passes-without-answer.md),
+  [W116-renamed-parent](W116-renamed-parent.md), [W118-resize-raced-snapshot](W118-resize-raced-snapshot.md),
+  [W124-release-overtook-domain-start](W124-release-overtook-domain-start.md),
+  [W130-reload-exempts-writes-from-the-limit](W130-reload-exempts-writes-from-the-limit.md), [W138-slow-member-waives-a-quorum](W138-slow-member-waives-a-quorum.md),
+  [W139-removed-volume-stays-attached](W139-removed-volume-stays-attached.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
-  [A6-http-connections](A6-http-connections.md), [A7-revoked-host-in-etcd](A7-revoked-host-in-etcd.md),
-  [A8-administrator-commands](A8-administrator-commands.md), [A9-hook-stays-root](A9-hook-stays-root.md), [A10-early-preparation](A10-early-preparation.md),
-  [A11-install-restores-retired-authority](A11-install-restores-retired-authority.md).
+  [A6-http-connections](A6-http-connections.md), [A7-revoked-host-in-etcd](A7-revoked-host-in-etcd.md), [A8-administrator-commands](A8-administrator-commands.md),
+  [A9-hook-stays-root](A9-hook-stays-root.md), [A10-early-preparation](A10-early-preparation.md),
+  [A11-install-restores-retired-authority](A11-install-restores-retired-authority.md), [A12-plan-reveals-domain-uuids](A12-plan-reveals-domain-uuids.md),
+  [A13-image-cache-by-id](A13-image-cache-by-id.md), [A14-ring-stops-lift-the-limit](A14-ring-stops-lift-the-limit.md),
+  [A15-blocking-eventfd](A15-blocking-eventfd.md), [A16-lingering-socket](A16-lingering-socket.md),
+  [A17-memory-tables-exhaust-address-space](A17-memory-tables-exhaust-address-space.md),
+  [A18-block-status-delays-other-volumes](A18-block-status-delays-other-volumes.md).
 - **Stalls and outages:** [G1-refused-record](G1-refused-record.md), [G2-overfull-deadlock](G2-overfull-deadlock.md),
   [G3-saturated-network](G3-saturated-network.md), [G4-spares-in-unreachable-domain](G4-spares-in-unreachable-domain.md),
   [G5-deputy-fences-a-live-owner](G5-deputy-fences-a-live-owner.md), [G6-no-room-for-a-large-copy](G6-no-room-for-a-large-copy.md),
@@ -151,25 +191,29 @@ These have no report of their own:
   [G58-size-before-the-members](G58-size-before-the-members.md), [G59-paused-guest-of-a-former-owner](G59-paused-guest-of-a-former-owner.md),
   [G60-fill-restarts-its-chunk](G60-fill-restarts-its-chunk.md), [G61-isolated-leader-keeps-leading](G61-isolated-leader-keeps-leading.md),
   [G62-retained-replica-blocks-repair](G62-retained-replica-blocks-repair.md), [G63-address-key-outlasts-a-removal](G63-address-key-outlasts-a-removal.md),
-  [G64-delayed-address-blocks-a-recovery](G64-delayed-address-blocks-a-recovery.md),
-  [G65-state-file-without-a-directory](G65-state-file-without-a-directory.md), [G67-stop-with-a-resumed-source](G67-stop-with-a-resumed-source.md),
-  [G68-interrupted-write-out](G68-interrupted-write-out.md), [G69-swap-while-etcd-refuses-writes](G69-swap-while-etcd-refuses-writes.md),
-  [G71-join-with-earlier-credentials](G71-join-with-earlier-credentials.md), [G74-inherited-signal-state](G74-inherited-signal-state.md),
-  [G75-copy-rate-without-unit](G75-copy-rate-without-unit.md), [G76-started-hook-without-a-socket](G76-started-hook-without-a-socket.md),
-  [G79-reload-with-an-omitted-volume](G79-reload-with-an-omitted-volume.md), [G81-hole-punch-without-space](G81-hole-punch-without-space.md),
-  [G82-domain-name-with-xml-character](G82-domain-name-with-xml-character.md), [G83-refused-start-cancels-a-release](G83-refused-start-cancels-a-release.md),
-  [G84-rolled-back-store-is-kept](G84-rolled-back-store-is-kept.md), [G85-full-thin-store-stops-cleaning](G85-full-thin-store-stops-cleaning.md),
-  [G86-repeated-migration-reuses-an-attachment](G86-repeated-migration-reuses-an-attachment.md),
-  [G87-expired-swap-applies-late](G87-expired-swap-applies-late.md),
-  [G88-blocked-reads-deadlock](G88-blocked-reads-deadlock.md), [G89-loss-while-witnesses-shrink](G89-loss-while-witnesses-shrink.md).
+  [G64-delayed-address-blocks-a-recovery](G64-delayed-address-blocks-a-recovery.md), [G65-state-file-without-a-directory](G65-state-file-without-a-directory.md),
+  [G67-stop-with-a-resumed-source](G67-stop-with-a-resumed-source.md), [G68-interrupted-write-out](G68-interrupted-write-out.md),
+  [G69-swap-while-etcd-refuses-writes](G69-swap-while-etcd-refuses-writes.md), [G71-join-with-earlier-credentials](G71-join-with-earlier-credentials.md),
+  [G74-inherited-signal-state](G74-inherited-signal-state.md), [G75-copy-rate-without-unit](G75-copy-rate-without-unit.md),
+  [G76-started-hook-without-a-socket](G76-started-hook-without-a-socket.md), [G79-reload-with-an-omitted-volume](G79-reload-with-an-omitted-volume.md),
+  [G81-hole-punch-without-space](G81-hole-punch-without-space.md), [G82-domain-name-with-xml-character](G82-domain-name-with-xml-character.md),
+  [G83-refused-start-cancels-a-release](G83-refused-start-cancels-a-release.md), [G84-rolled-back-store-is-kept](G84-rolled-back-store-is-kept.md),
+  [G85-full-thin-store-stops-cleaning](G85-full-thin-store-stops-cleaning.md),
+  [G86-repeated-migration-reuses-an-attachment](G86-repeated-migration-reuses-an-attachment.md), [G87-expired-swap-applies-late](G87-expired-swap-applies-late.md),
+  [G88-blocked-reads-deadlock](G88-blocked-reads-deadlock.md), [G89-loss-while-witnesses-shrink](G89-loss-while-witnesses-shrink.md),
+  [G90-recovery-exceeds-request-size](G90-recovery-exceeds-request-size.md), [G91-batch-exceeds-request-size](G91-batch-exceeds-request-size.md),
+  [G92-inventory-exceeds-frame-size](G92-inventory-exceeds-frame-size.md), [G95-planner-does-not-finish](G95-planner-does-not-finish.md),
+  [G117-snapshot-salvage-after-a-resize](G117-snapshot-salvage-after-a-resize.md), [G120-interrupted-revert-or-reimage](G120-interrupted-revert-or-reimage.md),
+  [G131-refusal-ends-the-collection](G131-refusal-ends-the-collection.md), [G132-killed-connection](G132-killed-connection.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
   [P6-concurrent-verifications](P6-concurrent-verifications.md), [P7-no-spare-in-three-domains](P7-no-spare-in-three-domains.md),
   [P8-removal-without-a-spare](P8-removal-without-a-spare.md), [P9-offline-spare](P9-offline-spare.md), [P10-copies-delay-guests](P10-copies-delay-guests.md),
   [P11-takeover-awaits-an-excluded-member](P11-takeover-awaits-an-excluded-member.md), [P12-damage-on-a-spare](P12-damage-on-a-spare.md),
-  [P13-scrub-in-a-crash-loop](P13-scrub-in-a-crash-loop.md), [P14-repeated-signals](P14-repeated-signals.md),
-  [P15-partly-stored-write](P15-partly-stored-write.md), [P17-no-spare-after-link-faults](P17-no-spare-after-link-faults.md).
+  [P13-scrub-in-a-crash-loop](P13-scrub-in-a-crash-loop.md), [P14-repeated-signals](P14-repeated-signals.md), [P15-partly-stored-write](P15-partly-stored-write.md),
+  [P17-no-spare-after-link-faults](P17-no-spare-after-link-faults.md), [P19-real-time-priority](P19-real-time-priority.md),
+  [P22-stall-removes-local-copy](P22-stall-removes-local-copy.md), [P31-uncollected-snapshots-and-imports](P31-uncollected-snapshots-and-imports.md).
 - **Other:** [E1-thread-sanitizer-suppressions](E1-thread-sanitizer-suppressions.md), [N2-abandoned-member](N2-abandoned-member.md),
   [N7-failure-after-the-seal](N7-failure-after-the-seal.md), [N15-lagging-copy](N15-lagging-copy.md),
   [N24-opening-without-a-reserve](N24-opening-without-a-reserve.md), [N33-late-start-failure](N33-late-start-failure.md),

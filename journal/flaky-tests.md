@@ -1,0 +1,11 @@
+# Tests that failed only on a loaded machine
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_resumption_starts_with_the_host_that_has_a_grant` | On five hosts, a volume created during a drain lacked a spare. After the undrain, that spare raced the plan: the two hosts then shared a volume, fell into two batches, and the hook waited for the second. | Six hosts, so no spare is missing. The second part drains two, and has the same four hosts as before. |
+| `test_real_shape_drains_under_all_conditions` | From reading: the condition `cold` restarts all hosts. A spare that stays down for 5 s is replaced on the only free host, which is the drain's destination. A drain itself adds no member there. | The rig stops the placement service during the restart. A spare holds no data, so earlier figures had the whole copy. |
+| `test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachment` | A bug of the product: [W138](bugs/W138-slow-member-waives-a-quorum.md). | The product. |
+| The test of real-time priority in `test_cores.py` | From reading: it needed a busy machine, and had no load of its own. | It confines a daemon to one core, and loads that. |
+
+The third was the only failure among 887 integration tests of 0.5.0, with eight workers on six cores at a load average near 100.
+Neither of the first two was reproduced.
