@@ -5,10 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <cstdlib>
 #include <ctime>
-#include <fstream>
-#include <string>
 #include <utility>
 
 #include "base/thread_saturation.h"
@@ -37,26 +34,8 @@ struct SchedulingAttributes {
 constexpr SchedulingAttributes kRealTime{.policy = SCHED_RR, .priority = 1};
 constexpr SchedulingAttributes kShortSlice{.runtime_ns = kShortTimeSlice.count()};
 
-// Experiment: REMORA_SCHEDULING has any of the words `normal`, `weight` and `offload`.
-bool has_variant(const char* word) {
-  const char* text = std::getenv("REMORA_SCHEDULING");
-  return text != nullptr && std::string(text).find(word) != std::string::npos;
-}
-
 bool try_set_attributes(SchedulingAttributes attributes) {
   attributes.nice = getpriority(PRIO_PROCESS, 0);
-  if (has_variant("normal") && attributes.policy == SCHED_RR) return false;
-  if (has_variant("weight")) {
-    static const bool kIsSet = [] {
-      // The kernel accepts one such write in 100 ms.
-      for (int attempt = 0; attempt < 100; ++attempt, usleep(50'000)) {
-        if (std::ofstream("/proc/self/autogroup") << "-20" << std::flush) return true;
-      }
-      std::abort();
-    }();
-    (void)kIsSet;
-    attributes.nice = attributes.runtime_ns != 0 ? -20 : 0;
-  }
   return syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
 }
 
@@ -79,8 +58,7 @@ ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attribute
 }
 
 void ElevatedPriority::enforce_budget() {
-  static const bool kOffloads = has_variant("offload");
-  if (!(is_real_time_permitted_ || kOffloads) || is_suspended_) return;
+  if (!is_real_time_permitted_ || is_suspended_) return;
   const auto now = std::chrono::steady_clock::now();
   if (now - sample_time_ < kSampleInterval) return;
   const nanoseconds processor_time = get_processor_time();
@@ -88,7 +66,7 @@ void ElevatedPriority::enforce_budget() {
   const nanoseconds elapsed_time = now - std::exchange(sample_time_, now);
   const nanoseconds used_time =
       processor_time - std::exchange(sampled_processor_time_, processor_time);
-  if (is_real_time_permitted_) budget_.record_usage(elapsed_time, used_time);
+  budget_.record_usage(elapsed_time, used_time);
   is_thread_saturated =
       !budget_.is_exhausted() && used_time >= elapsed_time / 100 * kSaturationPercent;
   if (budget_.is_exhausted() != was_exhausted)
