@@ -54,6 +54,7 @@ these files name are language models.
 - [hung-devices](hung-devices.md): Confining a hung device to its store.
 - [formatting-stores](formatting-stores.md): When a store may be formatted.
 - [store-snapshots](store-snapshots.md): Retaining block versions for snapshots.
+- [map-reserve](map-reserve.md): Free segments that the map may have to borrow.
 
 ## Placement and fleets
 
@@ -147,6 +148,8 @@ these files name are language models.
 - [test-review](test-review.md): Whether changed tests stayed as strict.
 - [hung-test](hung-test.md): A test that blocked CI for 32 minutes.
 - [contract-limits](contract-limits.md): Which limits no design removes.
+- [simulated-transfers](simulated-transfers.md): Rollbacks, restores and snapshot attachments in the simulator.
+- [test-review-after-0.5](test-review-after-0.5.md): A second reader's verdict on each test that the fixes changed.
 - [flaky-tests](flaky-tests.md): Tests that failed only on a loaded machine.
 
 ## Benchmarks

@@ -15,6 +15,9 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [L80](L80-one-domain-acknowledges.md), rest | A domain with three members is lost during a move; a takeover reaches only one domain | The volume needs a salvage; the adopted writes are in that domain only |
 | [G95](G95-planner-does-not-finish.md), rest | A repair's targets keep dying until the volume lists 15 members | It waits for one to return |
 | [A18](A18-block-status-delays-other-volumes.md), rest | An NBD client floods `BLOCK_STATUS` | Other volumes of its thread are delayed |
+| [G150](G150-writes-on-spares-were-unreadable.md), rest | Only spares hold a write, and no copy has space | Exports and reads of snapshots wait |
+| [G8](G8-map-competes-for-free-segments.md), rest | Another writer fills the map's file system between two checkpoints | Writes wait for space there |
+| [G90](G90-recovery-exceeds-request-size.md), rest | A recovery's records exceed etcd's quota (from reading) | It fails after its seal |
 | [G16](G16-crash-under-a-running-guest.md) | A daemon crashes under a libvirt domain with NBD disks | The guest pauses, or gets errors |
 | [G62](G62-retained-replica-blocks-repair.md) | A repair fits only in place of a replica that was removed before a metadata recovery | It waits for space |
 | [G52](G52-removed-hosts-in-a-backup.md) | A recovery uses a backup from before a `host remove` that ran under 0.4.0 | That host needs `--lost` |
@@ -44,14 +47,13 @@ Independent model testers have shown these on the real programs. No fix has been
 | G147 | A clone's export fails on a damaged block of the parent that it has overwritten | It copies the whole parent first |
 | G148 | Concurrent deletions of one volume's snapshots expire | Conflicting swaps repeat without a queue |
 | G149 | `max_overcommit` refuses `salvage --to` | The lost volume still counts, and its dead hosts do not |
-| G150 | Writes that only spares hold cannot be read while no copy has space | A read asks spares only for damaged blocks |
 | G151 | A clone migrates to a host that cannot reach its parent | The probe covers only its own members |
 | G152 | A clone's reads wait without etcd, beside two online copies of its parent | The cache reloads the members only when all have failed |
 | G153 | One unreadable block keeps other volumes' copies from a host | Its repair counts as running for ever |
 | P34 | Exports of clones and snapshots, and streams, ignore the copy rate | They use the guests' reader |
 | P35 | A repeated rollback rewrites what earlier ones restored | It lists every version above the snapshot's |
 
-G8, G93, G94, G98 to G116, G118, G119, G121, W103 to W108, W111 to W115, W117, W119 to W123, P20, P21, P23 to P26, P29, P30 and P32 are open in the same way. The README's known issues summarize them.
+G94, G98 to G100, G102 to G116, G118, G119, G121, W103 to W108, W111 to W115, W117, W119 to W123, P20, P21, P23 to P26, P29, P30 and P32 are open in the same way. The README's known issues summarize them.
 
 ## All reports
 
@@ -163,13 +165,14 @@ G8, G93, G94, G98 to G116, G118, G119, G121, W103 to W108, W111 to W115, W117, W
 - **Stalls and outages:** [G1-refused-record](G1-refused-record.md), [G2-overfull-deadlock](G2-overfull-deadlock.md),
   [G3-saturated-network](G3-saturated-network.md), [G4-spares-in-unreachable-domain](G4-spares-in-unreachable-domain.md),
   [G5-deputy-fences-a-live-owner](G5-deputy-fences-a-live-owner.md), [G6-no-room-for-a-large-copy](G6-no-room-for-a-large-copy.md),
-  [G7-takeover-beside-a-slow-disk](G7-takeover-beside-a-slow-disk.md), [G8-map-outgrows-its-share](G8-map-outgrows-its-share.md),
-  [G9-cleaning-on-a-full-file-system](G9-cleaning-on-a-full-file-system.md), [G10-stop-with-pending-etcd-request](G10-stop-with-pending-etcd-request.md),
-  [G11-large-restart-state](G11-large-restart-state.md), [G12-stop-beside-hung-device](G12-stop-beside-hung-device.md),
-  [G13-reply-lost-in-move](G13-reply-lost-in-move.md), [G14-takeover-waits-for-maintenance](G14-takeover-waits-for-maintenance.md),
-  [G15-power-loss-with-a-dead-spare](G15-power-loss-with-a-dead-spare.md), [G16-crash-under-a-running-guest](G16-crash-under-a-running-guest.md),
-  [G17-rotation-with-existing-etcd](G17-rotation-with-existing-etcd.md), [G18-unreachable-daemon-in-probe](G18-unreachable-daemon-in-probe.md),
-  [G19-duplicate-host](G19-duplicate-host.md), [G20-survey-passes-hung-device](G20-survey-passes-hung-device.md), [G21-first-watermark](G21-first-watermark.md),
+  [G7-takeover-beside-a-slow-disk](G7-takeover-beside-a-slow-disk.md), [G8-map-competes-for-free-segments](G8-map-competes-for-free-segments.md),
+  [G8-map-outgrows-its-share](G8-map-outgrows-its-share.md), [G9-cleaning-on-a-full-file-system](G9-cleaning-on-a-full-file-system.md),
+  [G10-stop-with-pending-etcd-request](G10-stop-with-pending-etcd-request.md), [G11-large-restart-state](G11-large-restart-state.md),
+  [G12-stop-beside-hung-device](G12-stop-beside-hung-device.md), [G13-reply-lost-in-move](G13-reply-lost-in-move.md),
+  [G14-takeover-waits-for-maintenance](G14-takeover-waits-for-maintenance.md), [G15-power-loss-with-a-dead-spare](G15-power-loss-with-a-dead-spare.md),
+  [G16-crash-under-a-running-guest](G16-crash-under-a-running-guest.md), [G17-rotation-with-existing-etcd](G17-rotation-with-existing-etcd.md),
+  [G18-unreachable-daemon-in-probe](G18-unreachable-daemon-in-probe.md), [G19-duplicate-host](G19-duplicate-host.md),
+  [G20-survey-passes-hung-device](G20-survey-passes-hung-device.md), [G21-first-watermark](G21-first-watermark.md),
   [G22-reconnection-in-a-full-cluster](G22-reconnection-in-a-full-cluster.md), [G23-unaligned-discard](G23-unaligned-discard.md),
   [G24-another-writer-takes-the-reserve](G24-another-writer-takes-the-reserve.md), [G25-no-free-inode](G25-no-free-inode.md),
   [G26-read-of-a-lost-block](G26-read-of-a-lost-block.md), [G27-read-after-an-etcd-outage](G27-read-after-an-etcd-outage.md),
@@ -202,9 +205,11 @@ G8, G93, G94, G98 to G116, G118, G119, G121, W103 to W108, W111 to W115, W117, W
   [G86-repeated-migration-reuses-an-attachment](G86-repeated-migration-reuses-an-attachment.md), [G87-expired-swap-applies-late](G87-expired-swap-applies-late.md),
   [G88-blocked-reads-deadlock](G88-blocked-reads-deadlock.md), [G89-loss-while-witnesses-shrink](G89-loss-while-witnesses-shrink.md),
   [G90-recovery-exceeds-request-size](G90-recovery-exceeds-request-size.md), [G91-batch-exceeds-request-size](G91-batch-exceeds-request-size.md),
-  [G92-inventory-exceeds-frame-size](G92-inventory-exceeds-frame-size.md), [G95-planner-does-not-finish](G95-planner-does-not-finish.md),
+  [G92-inventory-exceeds-frame-size](G92-inventory-exceeds-frame-size.md), [G93-deletion-reads-each-snapshot](G93-deletion-reads-each-snapshot.md),
+  [G95-planner-does-not-finish](G95-planner-does-not-finish.md), [G101-partial-discards-use-the-margin](G101-partial-discards-use-the-margin.md),
   [G117-snapshot-salvage-after-a-resize](G117-snapshot-salvage-after-a-resize.md), [G120-interrupted-revert-or-reimage](G120-interrupted-revert-or-reimage.md),
-  [G131-refusal-ends-the-collection](G131-refusal-ends-the-collection.md), [G132-killed-connection](G132-killed-connection.md).
+  [G131-refusal-ends-the-collection](G131-refusal-ends-the-collection.md), [G132-killed-connection](G132-killed-connection.md),
+  [G150-writes-on-spares-were-unreadable](G150-writes-on-spares-were-unreadable.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

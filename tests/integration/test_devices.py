@@ -255,6 +255,7 @@ def test_damaged_stores_are_kept_until_another_copy_answers(cluster):
         cluster.run("host remove host2 --keep-credentials --timeout 1")
     wait_until(lambda: "host remove" not in cluster.run_as_text("status"), description="the seal")
     cluster.restart("host2")
+    cluster.run("host undrain host2")
     guest.connect(guest.uri)
     guest.check_content()
     guest.volume.wait_until_converged()

@@ -1,0 +1,45 @@
+# Review of the changed tests and documents since dd3dce4d
+
+An independent model reviewer read the changes up to 780c45c8, the pending changes to the takeover, the simulated operator and the witness checker.
+No test was run. No mutation was deleted, and each edit of the 226 mutations matched its source exactly once at c15e1064.
+
+## Weaker or wrong
+
+| Change | Verdict | What would restore it |
+|---|---|---|
+| Mutation `deletion_fails_clone` has a second edit | **Weaker.** That edit is all of `first_clone_marks_parent`, with the same scenario, so the first edit is no longer tested. | Drop the second edit, and make the scenario detect the overwritten parent record. |
+| Mutation `token_ends_with_term` also removes the token's lease | **Weaker.** Neither the condition on `kTermKey` nor the new lease is tested alone. | One mutation for each. For the condition, let the term end before its lease does. |
+| `test_resumed_write_is_answered`, case `pause migrate write kill` | **Weaker.** Since L84, `migrate` alone makes it fail, so the write no longer matters. | Add `("pause start_destination write kill", False)`. |
+| `test_guest_that_ran_during_the_switchover_never_takes_the_volume_back`, unchanged | **Weaker,** for the same reason. Its counterpart in the simulator was adapted. | Switch over with the destination's guest, and close that guest. |
+| `clone_checker.cc` asks `has_ancestors()` instead of comparing sequences | Stricter for L74, but **misses** a snapshot that is cut before a flatten's end and recorded after it. `add_snapshot()` refuses that today. | `has_ancestors(id) \|\| needs_ancestors(record, snapshot.sequence())` |
+| A vhost-user memory file on btrfs, ZFS, NFS, overlayfs or FUSE is refused | **Breaks a user of 0.5.0,** whose manual required only shared memory. The upgrade closes the connection, against the first sentence of `upgrade.md`. Only the changelog warns. | Keep the memory of connections that the upgrade inherits, or refuse the upgrade while one exists. |
+| A resumed source waits if 0.5.0 released the volume | Deliberate (L84), but the table of waits in `guarantees.md` omits this cause, which any rolling upgrade can meet. | Add it to "A failed migration's source waits". |
+| Writes wait for a second domain or zone | Deliberate (L80), but `guarantees.md` lists no such wait, and says that writes continue on a spare. | Add a row to "Other waits". |
+| New limits: a domain with three members (L80), a failure after a swap's pivot (L87), page faults and FUSE (`security.md`) | Documented, but without a test that is expected to fail, and not among the README's known issues. | Add both for each. |
+| `zones.md`: a zone has three members "normally within a second" | Omits that it lasts for a whole repair. | Say so. |
+| `clones.md`: "`volume clone` now takes about 20 ms longer" | History in the manual. | Measure again, or leave it to the changelog. |
+
+## As strict as before, or changed only as far as the new behaviour requires
+
+| Change | Verdict |
+|---|---|
+| `wait_resolver.cc` removes a host on three hosts too, and not the owner's | Required by L86. Larger clusters are unchanged, and the manual gives the same remedy. |
+| `test_damaged_stores_are_kept_until_another_copy_answers` removes a host | Required by L86. It asserts the wait, runs that remedy on the real programs, and keeps its checks. |
+| `witness_checker.cc` counts an excluded member up to `committed_sequence` | The checker was wrong. This is the record's documented rule, and later sequences are checked as before. |
+| `metadata_loss.cc` accepts missing clones | Only for revived volumes, as `clones.md` prescribes. |
+| Durability, ownership, command, data and convergence checks; the simulated etcd's size limit | Stricter, or extended to new requests. |
+| Focus on lost clones and on deputies | They take 8 of every 20 clone seeds from the earlier mix, and are documented. |
+| Mutations `deletion_asks_for_lost_snapshots`, `deletion_checks_clones`, `first_clone_marks_parent`, `early_snapshot_needs_parent`, `return_only_to_paused_owner`, and the two for lost witnesses | Follow the new code. The first also removes a second guard, which has its own mutation. |
+| `resumed_guest_test.cc`, the rest of `test_kept_former_owner.py`, `test_upgrade_connections.py` | Required by L84. |
+| `test_domain_sockets.py` (L105), `test_changes_before_recovery.py` (W109), `test_openstack_volumes.py` (L89, L90, L97), the image's name (A13) | Required, and the new refusals are asserted. |
+| `planner_test.cc`, `planner_convergence_test.cc` | Required by G96 and P22. Admission ignores `is_nearly_full`, so its cases still test the limit of 80%. |
+| `test_cores.py`, `test_patch_cycles.py` | Their set-up depended on the machine's load or on a race. The assertions are the same. |
+| Fixtures of the clone, balancer, membership, record writer and throttle tests | Refactored only. |
+| Two zones wait for both; three hosts wait after two lost stores; a resume does not undo `volume migrate`; a start refuses a connected client; an attached volume is not retyped; a partial discard of a shared block needs space | Deliberate costs of fixes, each in the manual. |
+
+The documents of the last five weaker rows have been corrected. Their limits still lack expected-failure tests.
+
+## Wording and duplicates
+
+The added text and code name no working directory, tool or step of the development process. `duplicates` reports nine pairs, all alike only in shape.
+By reading: `roll_back_snapshot_and_clone()` in `clone_scenario_test.cc` repeats the new `roll_back_clone()`, and could call it.
