@@ -74,9 +74,12 @@ run_openstack_stage() {
 }
 
 run_upgrade_stage() {
-  local commit=fafb015 # Release 0.4.1; see journal/release-commits.md.
-  build_release "$commit"
-  export REMORA_PREVIOUS_PROGRAM="$PWD/build/releases/$commit/build/release/remora"
+  # Releases 0.4.1 and 0.5.0; see journal/release-commits.md.
+  local previous_commit=fafb015 compatible_commit=dd3dce4d
+  build_release "$previous_commit"
+  build_release "$compatible_commit"
+  export REMORA_PREVIOUS_PROGRAM="$PWD/build/releases/$previous_commit/build/release/remora"
+  export REMORA_COMPATIBLE_PROGRAM="$PWD/build/releases/$compatible_commit/build/release/remora"
   scripts/build_guest.sh
   run_pytest release tests/{integration,qemu}/test_upgrade*.py
 }

@@ -8,11 +8,11 @@ import pytest
 from tests.support.cluster import BUILD_DIRECTORY, Cluster, install_program
 
 
-def get_previous_program() -> Path:
-    """Skips the calling test if REMORA_PREVIOUS_PROGRAM is not set."""
-    if "REMORA_PREVIOUS_PROGRAM" not in os.environ:
+def get_previous_program(variable_name: str = "REMORA_PREVIOUS_PROGRAM") -> Path:
+    """Skips the calling test if the environment variable `variable_name` is not set."""
+    if variable_name not in os.environ:
         pytest.skip("the `upgrade` stage builds the previous release")
-    return Path(os.environ["REMORA_PREVIOUS_PROGRAM"]).resolve()
+    return Path(os.environ[variable_name]).resolve()
 
 
 def install_current_program(cluster: Cluster) -> None:
