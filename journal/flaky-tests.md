@@ -6,6 +6,7 @@
 | `test_real_shape_drains_under_all_conditions` | From reading: the condition `cold` restarts all hosts. A spare that stays down for 5 s is replaced on the only free host, which is the drain's destination. A drain itself adds no member there. | The rig stops the placement service during the restart. A spare holds no data, so earlier figures had the whole copy. |
 | `test_forced_attach_on_the_same_host_keeps_the_guest_of_an_unproven_attachment` | A bug of the product: [W138](bugs/W138-slow-member-waives-a-quorum.md). | The product. |
 | The test of real-time priority in `test_cores.py` | From reading: it needed a busy machine, and had no load of its own. | It confines a daemon to one core, and loads that. |
+| `test_status_reports_a_thread_that_shares_its_reserved_core` | Its eight competing processes were in the test run's session. Linux divides a session's weight among all its busy cores, so on a loaded machine the I/O thread waited 6 to 7% of the time, against a threshold of 5. More processes could not help. | Each has a session of its own, and the thread waits 27 to 29%. |
 
 The third was the only failure among 887 integration tests of 0.5.0, with eight workers on six cores at a load average near 100.
 Neither of the first two was reproduced.

@@ -40,11 +40,12 @@ def list_threads_on_cores(cluster, cores):
 
 @contextlib.contextmanager
 def load_core(core):
-    """Beside one process, a thread with few requests can get the core at each wake-up."""
+    """Linux divides a session's weight among its busy cores, so each process has a session."""
     with contextlib.ExitStack() as stack:
         for _ in range(8):
-            command = ["taskset", "-c", str(core), "sha1sum", "/dev/zero"]
-            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+            process = subprocess.Popen(["taskset", "-c", str(core), "sha1sum", "/dev/zero"],
+                                       start_new_session=True)
+            stack.callback(stack.enter_context(process).kill)
         yield
 
 
