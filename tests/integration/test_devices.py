@@ -10,9 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.integration.test_salvage import kill_hosts
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import Guest, create_filled_guest, run_tool
+from tests.support.lost_quorum import waive_lost_quorum
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -248,14 +248,7 @@ def test_damaged_stores_are_kept_until_another_copy_answers(cluster):
 
     paths["host1"].write_bytes(intact_content)
     cluster.restart("host1")
-    # The two formatted stores were a quorum, which only the operator waives.
-    wait_until(lambda: "host remove host2" in cluster.run_as_text("status"), description="the wait")
-    kill_hosts(cluster, "host2")
-    with pytest.raises(CommandError):  # Its replicas have no other host.
-        cluster.run("host remove host2 --keep-credentials --timeout 1")
-    wait_until(lambda: "host remove" not in cluster.run_as_text("status"), description="the seal")
-    cluster.restart("host2")
-    cluster.run("host undrain host2")
+    waive_lost_quorum(cluster, "host2")
     guest.connect(guest.uri)
     guest.check_content()
     guest.volume.wait_until_converged()
