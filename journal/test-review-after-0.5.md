@@ -23,8 +23,6 @@ No test was run. No mutation was deleted, and each edit of the 226 mutations mat
 
 | Change | Verdict |
 |---|---|
-| `wait_resolver.cc` removes a host on three hosts too, and not the owner's | Required by L86. Larger clusters are unchanged, and the manual gives the same remedy. |
-| `test_damaged_stores_are_kept_until_another_copy_answers` removes a host | Required by L86. It asserts the wait, runs that remedy on the real programs, and keeps its checks. |
 | `witness_checker.cc` counts an excluded member up to `committed_sequence` | The checker was wrong. This is the record's documented rule, and later sequences are checked as before. |
 | `metadata_loss.cc` accepts missing clones | Only for revived volumes, as `clones.md` prescribes. |
 | Durability, ownership, command, data and convergence checks; the simulated etcd's size limit | Stricter, or extended to new requests. |
@@ -35,7 +33,7 @@ No test was run. No mutation was deleted, and each edit of the 226 mutations mat
 | `planner_test.cc`, `planner_convergence_test.cc` | Required by G96 and P22. Admission ignores `is_nearly_full`, so its cases still test the limit of 80%. |
 | `test_cores.py`, `test_patch_cycles.py` | Their set-up depended on the machine's load or on a race. The assertions are the same. |
 | Fixtures of the clone, balancer, membership, record writer and throttle tests | Refactored only. |
-| Two zones wait for both; three hosts wait after two lost stores; a resume does not undo `volume migrate`; a start refuses a connected client; an attached volume is not retyped; a partial discard of a shared block needs space | Deliberate costs of fixes, each in the manual. |
+| Two zones wait for both; a resume does not undo `volume migrate`; a start refuses a connected client; an attached volume is not retyped; a partial discard of a shared block needs space | Deliberate costs of fixes, each in the manual. |
 
 The documents of the last five weaker rows have been corrected. Their limits still lack expected-failure tests.
 

@@ -66,7 +66,7 @@ every seal, opening and lease needs a quorum, in a cluster of any size. That del
 |---|---|
 | Two of four witnesses suffice once a third is lost, in a cluster of four hosts | Deleted. The number of hosts comes from etcd, and a rollback can hide a fifth. |
 | Two lost stores of three are waived | With a fourth host they were a quorum that could commit, so they now need the operator. |
-| The same in a cluster of three hosts | Kept at first, and deleted for [L86](bugs/L86-two-lost-stores-of-three.md). The argument was: such a takeover has committed nothing, unless the rollback also hides a host. No record of it is left on any known host, so an operator's confirmation would add no evidence. |
+| The same in a cluster of three hosts | Kept, although it permits [L86](bugs/L86-two-lost-stores-of-three.md). Such a takeover has committed nothing, unless the rollback also hides a host. No record of it is left on any known host, so an operator's confirmation would add no evidence. |
 
 The cost: with two of three or four hosts down, reads and takeovers wait for one of them, or for `host remove`. Three process tests and three
 scenarios had used a takeover without a quorum as their set-up. They now require that it waits, or supply the quorum.

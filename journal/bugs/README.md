@@ -10,6 +10,7 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 |---|---|---|
 | [N47](N47-revoked-server-certificate.md) | A client's directory lacks the revocation of a server's certificate | That server can give the client false answers, but executes no command |
 | [G1](G1-refused-record.md), [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md), [G85](G85-full-thin-store-stops-cleaning.md) | A cluster is above 80%, a guest grows faster than copies move, or a thin store's file system is full | Growing volumes wait for space that the cluster has elsewhere. On a full file system all writes wait, and sometimes discards |
+| [L86](L86-two-lost-stores-of-three.md) | Three hosts lose two stores, and etcd is rolled back | A fenced owner serves again |
 | L103 | `virsh restore` gets the image of a memory snapshot, after which the same instance has written | The guest corrupts its file systems |
 | [P19](P19-real-time-priority.md) | A guest's thread shares cores with real-time I/O threads | Its write p99 rises to 30 ms |
 | [L80](L80-one-domain-acknowledges.md), rest | A domain with three members is lost during a move; a takeover reaches only one domain | The volume needs a salvage; the adopted writes are in that domain only |

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "metadata/volume_records.h"
 #include "replication/record/witnesses.h"
 #include "simulation/cluster/convergence.h"
 
@@ -100,18 +99,12 @@ void WaitResolver::resolve_wait(const proto::VolumeRecord& record, bool may_remo
     ++cluster_.environment.counters["host: replaced to end a wait"];
     return host.replace_host();
   }
-  if (!may_remove_host || !lacks_witnesses(record)) return;
+  if (!may_remove_host || !lacks_witnesses(record) || cluster_.hosts.size() == kCopyCount) return;
   const auto is_lost_witness = [&](const proto::Member& member) {
     return is_possible_witness(record, member) && is_store_lost(member);
   };
   if (count_hosts(record, is_lost_witness) < record.witness_quorum()) return;
-  // With three hosts a takeover may need the removed one back, and an owner that restarts waits
-  // again.
-  const auto is_removable = [&](const proto::Member& member) {
-    return is_lost_witness(member) && (cluster_.hosts.size() > kCopyCount ||
-                                       member.host() != metadata::get_owner(record).host());
-  };
-  remove_host(cluster_.get_host(std::ranges::find_if(record.members(), is_removable)->host()));
+  remove_host(cluster_.get_host(std::ranges::find_if(record.members(), is_lost_witness)->host()));
 }
 
 void WaitResolver::remove_host(Host& host) {

@@ -18,6 +18,11 @@ proto::HostRecord HostDirectory::get_host(const std::string& name) const {
   return found == hosts_.end() ? proto::HostRecord() : found->second;
 }
 
+size_t HostDirectory::count_hosts() const {
+  const std::scoped_lock lock(mutex_);
+  return hosts_.size();
+}
+
 void HostDirectory::update_host(const std::string& key,
                                 const Versioned<proto::HostRecord>* current) {
   const std::string name(get_trailing_name(key));

@@ -23,6 +23,7 @@ class HostDirectory {
   // These two are thread-safe, and return an empty value if the host is unknown.
   proto::HostRecord get_host(const std::string& name) const;
   std::string get_address(const std::string& name) const { return get_host(name).address(); }
+  size_t count_hosts() const;  // Thread-safe.
   const std::map<std::string, proto::HostRecord>& get_hosts() const { return hosts_; }
 
  private:

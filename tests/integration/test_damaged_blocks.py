@@ -8,7 +8,6 @@ import pytest
 from tests.support.cluster import KIB, MIB
 from tests.support.disk_faults import corrupt_stored_data
 from tests.support.guest import BLOCK_BYTES, create_filled_guest, is_command_complete
-from tests.support.lost_quorum import waive_lost_quorum
 from tests.support.waiting import wait_until
 
 
@@ -38,7 +37,6 @@ def test_read_of_a_block_fails_if_its_other_copies_are_on_lost_disks(cluster):
     corrupt_block(guest, "host0", 5)
     cluster.run("dev wipe " + " ".join(remote_hosts))
     cluster.restart(*remote_hosts)
-    waive_lost_quorum(cluster, remote_hosts[0])
 
     cookie = guest.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 5 * BLOCK_BYTES)
     with pytest.raises(nbd.Error, match="Input/output error"):

@@ -12,7 +12,6 @@ import pytest
 
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import Guest, create_filled_guest, run_tool
-from tests.support.lost_quorum import waive_lost_quorum
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -248,7 +247,6 @@ def test_damaged_stores_are_kept_until_another_copy_answers(cluster):
 
     paths["host1"].write_bytes(intact_content)
     cluster.restart("host1")
-    waive_lost_quorum(cluster, "host2")
     guest.connect(guest.uri)
     guest.check_content()
     guest.volume.wait_until_converged()

@@ -175,7 +175,7 @@ class PartialRemovalTest : public testing::Test,
   WriteStream stream{process, links, share, *this};
   ReadHeat heat;
   Heartbeats heartbeats{process, volume.record, volume.revision, links, stream, heat, *this};
-  WitnessQuorum witnesses{volume.record, volume.revision, links};
+  WitnessQuorum witnesses{host, volume.record, volume.revision, links};
   Membership membership{process, writer, links, witnesses, stream, heartbeats};
 
  private:

@@ -143,7 +143,7 @@ class Owner final : public BlockReader,
   Revision record_revision_;
   RecordWriter writer_;
   MemberLinks links_;
-  WitnessQuorum witnesses_{record_, record_revision_, links_};
+  WitnessQuorum witnesses_{host_, record_, record_revision_, links_};
   MemberAnnouncer announcer_{writer_, links_, witnesses_};
   LogShedder shedder_{host_.loop, record_, links_};
   FairShare share_;

@@ -17,13 +17,16 @@ bool WitnessQuorum::is_voter(const MemberLink& link) const {
   return member.is_witness() && !is_surplus_witness(record_, member);
 }
 
-// The lost stores may have been a later owner's quorum, and may have been replaced one by one.
+// The lost stores may have been a later owner's quorum, and may have been replaced one by one. In a
+// cluster of three hosts, such an owner cannot have committed a write without the third.
 MemberMask WitnessQuorum::find_expected_members() const {
   const MemberMask kept = links_.select([](const MemberLink& link) { return !link.is_abandoned; });
   const MemberMask lost = kept & links_.select([this](const MemberLink& link) {
     return link.is_reported_lost && is_possible_witness(record_, link.member);
   });
-  return std::cmp_less(links_.count_hosts(lost), record_.witness_quorum()) ? kept & ~lost : kept;
+  const uint32_t lost_host_limit =
+      host_.directory.count_hosts() == size_t{kCopyCount} ? kCopyCount : record_.witness_quorum();
+  return std::cmp_less(links_.count_hosts(lost), lost_host_limit) ? kept & ~lost : kept;
 }
 
 bool WitnessQuorum::has_quorum(LinkPredicate has_voted) const {

@@ -12,9 +12,9 @@ class WitnessQuorum {
   using LinkPredicate = absl::FunctionRef<bool(const MemberLink&)>;
 
   // `record_revision` is that of the record which the heartbeats carry.
-  WitnessQuorum(const proto::VolumeRecord& record, const Revision& record_revision,
-                const MemberLinks& links)
-      : record_(record), record_revision_(record_revision), links_(links) {}
+  WitnessQuorum(const HostContext& host, const proto::VolumeRecord& record,
+                const Revision& record_revision, const MemberLinks& links)
+      : host_(host), record_(record), record_revision_(record_revision), links_(links) {}
 
   // True if `has_voted` holds for witnesses on the record's `witness_quorum` hosts, or for all that
   // can still answer. A lost witness is no vote, because it may have voted for another owner.
@@ -35,6 +35,7 @@ class WitnessQuorum {
   MemberMask find_expected_members() const;
   bool is_seal(LinkPredicate has_replied) const;
 
+  const HostContext& host_;
   const proto::VolumeRecord& record_;
   const Revision& record_revision_;
   const MemberLinks& links_;
