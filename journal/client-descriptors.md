@@ -12,7 +12,7 @@ The daemon and the keeper share this code.
 |---|---|---|
 | Call eventfd | Fill it, and clear `O_NONBLOCK` | Signalled by an AIO completion |
 | Kick eventfd | Empty it before the read; keep it readable with `EFD_SEMAPHORE` | `RWF_NOWAIT`; edge-triggered |
-| Memory, log and in-flight files | Serve them by FUSE; make the last close free a large file; replace them in a loop | Refused without a block device or seals, by calls that never reach a FUSE server; released on another thread; a budget |
+| Memory, log and in-flight files | Serve them by FUSE; make the last close free a large file; replace them in a loop | Refused on FUSE, by calls that never reach a FUSE server; released on another thread; a budget |
 | Backend channel | Pass any file | A Unix socket |
 | Any other, also on NBD | Make its close block | Received, and closed on another thread |
 | The connection and the listener | Queue such descriptors in them | Closed on another thread; `SO_OOBINLINE` |
@@ -37,9 +37,25 @@ that it ever had, and the `exec()` of a reload would close the queued descriptor
 
 Only the last was built.
 
+## Recognizing a FUSE file
+
+The check must not call the file's server, and the file may be from another mount namespace, as under libvirt.
+
+| Option | Result |
+|---|---|
+| `fstatfs()` | Waits for the server. |
+| Require a block device or seals | The first version. An independent reviewer found that it refused btrfs, ZFS, NFS and overlayfs, so an upgrade disconnected guests whose memory was there. It accepted `fuseblk`. |
+| Find the mount or the device in `/proc/self/mountinfo` | Mount ids differ between namespaces, and a file on btrfs or overlayfs can report a device that no mount has. |
+| Find the device in `/sys/fs/fuse/connections` | Needs that mount, which a container lacks. |
+| Refuse a file that supports polling (chosen) | FUSE implements `poll`, and the file systems that store data in the kernel do not. `EPOLL_CTL_DEL` fails with `EPERM` for those, and never calls `poll`. |
+
+`test_guest_memory_files.py` tests overlayfs, and a FUSE file whose server is paused.
+
 ## What remains
 
 - Guest memory in a file on a disk is accepted, because that is libvirt's default for shared memory. Its page faults delay the I/O thread.
 - A FUSE server that never answers a flush holds its attachment's closing thread, and so delays the daemon's exit or reload. Linux cannot drop a
-  received descriptor without that flush. FUSE was not tested.
+  received descriptor without that flush.
+- A client that can mount both FUSE and overlayfs can pass an overlayfs file whose upper layer it serves. That file is accepted. This is from reading, and was not tested.
+- A FUSE mount of the administrator is refused too.
 - A client that passes its own end of the connection stays connected after its exit, within the limit of four connections.

@@ -9,8 +9,7 @@ compaction of a connection's descriptor log, and the `exec()` of a reload. The k
 **Fix.** A client's socket, and each descriptor from it other than an eventfd, carries a closer, which closes it on another thread and
 interrupts a linger. See [the design](../client-descriptors.md).
 
-**Cost.** NBD receives with `recvmsg()` instead of `recv()`. Memory files on file systems without a block device, other than tmpfs and hugetlbfs,
-are refused.
+**Cost.** NBD receives with `recvmsg()` instead of `recv()`. Memory files on FUSE are refused.
 
 **Tests.** `test_lingering_socket_delays_no_other_volume`, `test_lingering_socket_delays_no_other_connection_of_the_keeper`,
 `BlockedTaskFillsOnlyItsOwnQueue`.

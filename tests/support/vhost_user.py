@@ -28,11 +28,11 @@ class VhostUserRing:
     """Guest memory with one ring, and the control socket. The ring outlasts a reconnection."""
 
     def __init__(self, socket_path: str, timeout_s: float | None = None,
-                 max_data_bytes: int = 2**20) -> None:
+                 max_data_bytes: int = 2**20, memory_file: int | None = None) -> None:
         self.socket_path = socket_path
         self.socket = socket.socket(socket.AF_UNIX)
         self._timeout_s = timeout_s
-        self._memory_file = os.memfd_create("guest")
+        self._memory_file = os.memfd_create("guest") if memory_file is None else memory_file
         self._slot_bytes = DATA_OFFSET + max_data_bytes
         memory_bytes = self._get_slot_address(SLOT_COUNT)
         os.ftruncate(self._memory_file, memory_bytes)

@@ -1,6 +1,7 @@
 #include "frontend/vhost_user_blk/shared_memory.h"
 
 #include <fcntl.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 
 #include <mutex>
@@ -30,17 +31,24 @@ size_t release_slice(MutableBytes mapping, size_t offset_bytes) {
   return offset_bytes + size_bytes;
 }
 
-// The client may be the server of a FUSE file, and then decides how long fstat() and each page
-// fault take. Like a network's file system, FUSE has no device. Only tmpfs and hugetlbfs have
-// seals.
+// The client may be the server of a FUSE file, and then decides how long fstat(), fstatfs() and
+// each page fault take. Of the regular files that can hold memory, only FUSE's support polling.
+// EPOLL_CTL_DEL reports that without calling the file system, in any mount namespace.
+absl::Status check_not_pollable(const FileDescriptor& file) {
+  const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  if (epoll.get() < 0) return make_errno_status("epoll_create1");
+  if (epoll_ctl(epoll.get(), EPOLL_CTL_DEL, file.get(), nullptr) != 0 && errno == EPERM)
+    return absl::OkStatus();
+  return absl::InvalidArgumentError("the memory file is on FUSE, or is not a regular file");
+}
+
 absl::StatusOr<struct statx> get_attributes(const FileDescriptor& file) {
+  REMORA_RETURN_IF_ERROR(check_not_pollable(file));
   struct statx attributes{};
   if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &attributes) !=
       0)
     return make_errno_status("statx");
-  if (attributes.stx_dev_major != 0 || fcntl(file.get(), F_GET_SEALS) >= 0) return attributes;
-  return absl::InvalidArgumentError(
-      "the memory file is not a memfd, and not on tmpfs, hugetlbfs or a block device");
+  return attributes;
 }
 
 }  // namespace
