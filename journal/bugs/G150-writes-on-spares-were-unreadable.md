@@ -9,7 +9,7 @@
   block's highest version, and answers when the joint coverage reaches from there to the commit point. That also serves extents and the
   merges of partial writes. Members of 0.5.0 answer such requests.
 - **Cost:** none for other reads. These ones run at the rate of repairs, and may first wait for a heartbeat.
-- **Not fixed:** `volume export` and snapshot reads use their own readers, which still need one complete member.
+- **Not fixed:** `volume export` and snapshot reads use their own readers, which still need one complete member. `WritesThatOnlySparesHoldAreExported` shows that.
 - **Tests:** `WritesThatOnlySparesHoldAreReadable`, and the mutation `merged_read_needs_coverage`.
 
 ## Rejected

@@ -1,5 +1,6 @@
 // Exports of volumes in use, each compared with a replay of the stream up to its sequence.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "backup/export_job.h"
 #include "base/status_macros.h"
@@ -314,6 +315,34 @@ TEST_P(ExportScenarioTest, FailsWithTheCauseIfTheOwnerStaysUnreachable) {
   cluster->environment.fabric.block_link("export", cluster->hosts[0]->get_name());
   start_export();
   EXPECT_THAT(wait_for_error(), HasSubstr("no progress for 60 s: cannot follow volume"));
+}
+
+// Known issue G150: an export needs one member that has all committed writes of a chunk.
+TEST_P(ExportScenarioTest, WritesThatOnlySparesHoldAreExported) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(6, remove_random_delays));
+  ASSERT_TRUE(simulation->run_for(10s));
+  for (const auto& host : cluster->hosts) {
+    if (get_role(*host) == proto::ROLE_FULL) {
+      host->get_device().set_full(true);
+    } else {
+      simulation->get_operator().set_draining(host->get_name(), true);  // It takes no copy.
+    }
+  }
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_TRUE(wait_for_write(10s));
+  cluster->parameters.workload.is_running = false;
+  ASSERT_TRUE(simulation->run_for(1s));
+  volumes = {volume};
+  client.emplace(cluster->environment);
+  const auto run_export = [&] {
+    start_export();
+    return cluster->run_until([&] { return client->results.has_value(); }, 60s) &&
+           client->results->ok();
+  };
+  const bool is_exported = run_export();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_exported) << "G150", "G150");
+  for (const auto& host : cluster->hosts) host->get_device().set_full(false);
+  EXPECT_TRUE(run_export());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, ExportScenarioTest, ::testing::Range<uint64_t>(1, 5));
