@@ -224,4 +224,4 @@ G94, G98 to G100, G102 to G116, G118, G119, G121, W103 to W108, W111 to W115, W1
   [N7-failure-after-the-seal](N7-failure-after-the-seal.md), [N15-lagging-copy](N15-lagging-copy.md),
   [N24-opening-without-a-reserve](N24-opening-without-a-reserve.md), [N33-late-start-failure](N33-late-start-failure.md),
   [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md), [N47-revoked-server-certificate](N47-revoked-server-certificate.md),
-  [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md).
+  [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md), [guest-memory-file-refused](guest-memory-file-refused.md).

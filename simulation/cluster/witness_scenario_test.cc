@@ -135,9 +135,8 @@ TEST_P(WitnessScenarioTest, FencedOwnerOnThreeHostsServesNothingAfterTwoStoresAr
   ASSERT_TRUE(roll_back_forced_attach({first_peer, second_peer}));
   for (Host* host : {first_peer, second_peer}) restart_from_snapshot(*host, {});
   get_fabric().heal_partitions();
-  std::ignore = run_request(*owner, RequestKind::kRead, 20s);
-  const std::string violation = std::exchange(cluster->environment.violation, {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, "") << "L86", "ended attachment");
+  const bool is_served = run_request(*owner, RequestKind::kRead, 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served) << "L86", "L86");
 }
 
 // Neither the removed witness nor the lost host stores the removal.
