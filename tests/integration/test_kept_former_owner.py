@@ -25,6 +25,7 @@ def prepare_destination(volume):
     ("pause migrate kill", False),
     ("pause kill migrate", False),
     ("start_destination pause kill", False),
+    ("pause start_destination write kill", False),
     ("pause start_destination kill", True),
 ])
 def test_resumed_write_is_answered(cluster, steps, may_return, resumes_during_outage):
