@@ -116,9 +116,11 @@ def test_stale_source_is_rejected(cluster, destination_state):
 
 
 def test_guest_that_ran_during_the_switchover_never_takes_the_volume_back(cluster):
-    volume, source, _ = start_source(cluster)
+    volume, source, destination = start_source(cluster)
     late_client = VhostUserClient(volume.run("attach", "--host host0")["vhost_user_socket"])
-    volume.migrate("host1")
+    destination.start_ring()
+    destination.read(0, 4096)
+    destination.close()
     source.stop_ring()
     for client in (source, late_client):
         client.start_ring()
