@@ -23,7 +23,8 @@ void check_ancestors(Environment& environment, VolumeMonitor& monitor) {
   for (const MonitoredVolume* volume : monitor.list_live_volumes()) {
     const proto::VolumeRecord& record = volume->record;
     const auto is_dependent = [&](const proto::Snapshot& snapshot) {
-      return snapshot.deletion_id() == 0 && volume->snapshots.has_ancestors(snapshot.id());
+      return snapshot.deletion_id() == 0 && (volume->snapshots.has_ancestors(snapshot.id()) ||
+                                             needs_ancestors(record, snapshot.sequence()));
     };
     if (!needs_ancestors(record, UINT64_MAX) &&
         std::ranges::none_of(record.snapshots(), is_dependent)) {
