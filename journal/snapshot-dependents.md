@@ -42,7 +42,7 @@ Released programs cannot be taught a minimum version. They campaign only for a k
 now holds an empty `Leader` without a lease, and the election uses a new key. A later release can exclude this one in the same way.
 
 Both keys are written in one transaction, so hosts of 0.5.0 check a command's token against the old key as before. That key no longer expires, and
-`ClaimEndsWithTheTermOfItsLeader` requires that a token ends with the lease. The token's own key therefore has the leader's lease now.
+`ClaimEndsWithTheLeaseOfItsLeader` requires that a token ends with the lease. The token's own key therefore has the leader's lease now.
 
 ## What remains
 

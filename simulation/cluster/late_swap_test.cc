@@ -84,9 +84,18 @@ TEST_P(LateSwapTest, ClaimEndsWithTheEarlyFailureOfItsCommand) {
   expect_unchanged_record();
 }
 
-TEST_P(LateSwapTest, ClaimEndsWithTheTermOfItsLeader) {
+TEST_P(LateSwapTest, ClaimEndsWithTheLeaseOfItsLeader) {
   ASSERT_NO_FATAL_FAILURE(send_with_late_swap(Command::kForcedAttach, *claimant, 6s));
   get_placement().crash();
+  ASSERT_NO_FATAL_FAILURE(wait_for_failure());
+  expect_unchanged_record();
+}
+
+// A restarted instance begins a new term at once, and the claim arrives before the old lease ends.
+TEST_P(LateSwapTest, ClaimEndsWithTheTermOfItsLeader) {
+  ASSERT_NO_FATAL_FAILURE(send_with_late_swap(Command::kForcedAttach, *claimant, 1s));
+  get_placement().crash();
+  start_placement();
   ASSERT_NO_FATAL_FAILURE(wait_for_failure());
   expect_unchanged_record();
 }
