@@ -151,6 +151,21 @@ TEST_P(CloneScenarioTest, OneOfARacingCloneAndDeletionSucceeds) {
   EXPECT_GT(deletion_count, 0);
 }
 
+TEST_P(CloneScenarioTest, DelayedCloneFailsAfterTheDeletionOfItsSnapshot) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  snapshot = create_snapshot(*volume);
+  SimulatedKeyValueStore& store = cluster->placements.front()->get_key_values();
+  store.delay_next_put(read_entry(*volume).key, 1s);
+  get_client().create_clone(*volume, snapshot);
+  ASSERT_TRUE(cluster->run_until([&] { return !store.has_pending_put_delay(); }, 1s));
+  get_client().delete_snapshot(*volume, snapshot);
+  ASSERT_TRUE(cluster->run_until([&] { return get_client().get_pending_count() == 1; }, 900ms));
+  ASSERT_EQ(get_client().get_last_status(), absl::OkStatus());
+  EXPECT_FALSE(wait_for_client());
+  EXPECT_EQ(cluster->monitor.list_live_volumes().size(), 1);
+  EXPECT_TRUE(volume->record.snapshots().empty());
+}
+
 TEST_P(CloneScenarioTest, CloneRacesWithTheDeletionsOfItsSiblingAndItsParent) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   const auto delete_clones = [&] {
