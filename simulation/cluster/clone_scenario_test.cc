@@ -38,19 +38,9 @@ class CloneScenarioTest : public IdleClusterFixture {
   void roll_back_snapshot_and_clone() {
     ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
     ASSERT_TRUE(run_command(Command::kDetach, *owner));
-    KeyValueService& etcd = cluster->environment.etcd;
-    const KeyValue entry = etcd.read(metadata::get_volume_key(VolumeId(volume->record.id())));
+    const KeyValue entry = read_entry(*volume);
     snapshot = create_snapshot(*volume);
-    get_client().create_clone(*volume, snapshot);
-    ASSERT_TRUE(wait_for_client());
-    KeyValueService::Backup backup = etcd.take_backup();
-    *std::ranges::find(backup.entries, entry.key, &KeyValue::key) = entry;
-    std::erase_if(backup.entries, [&](const KeyValue& other) {
-      return other.key.starts_with(metadata::get_clone_prefix(volume->record.id(), snapshot.id()));
-    });
-    stop_placement();
-    cluster->monitor.ignore_outdated_records();
-    restore_backup(backup);
+    roll_back_clone(create_clone(*volume, snapshot), entry);
     start_placement();
     ASSERT_TRUE(simulation->run_for(5s));
     ASSERT_FALSE(cluster->monitor.is_metadata_frozen());
