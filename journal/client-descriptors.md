@@ -49,7 +49,8 @@ The check must not call the file's server, and the file may be from another moun
 | Find the device in `/sys/fs/fuse/connections` | Needs that mount, which a container lacks. |
 | Refuse a file that supports polling (chosen) | FUSE implements `poll`, and the file systems that store data in the kernel do not. `EPOLL_CTL_DEL` fails with `EPERM` for those, and never calls `poll`. |
 
-`test_guest_memory_files.py` tests overlayfs, and a FUSE file whose server is paused.
+`test_guest_memory_files.py` tests overlayfs, and a FUSE file whose server is paused. A guest on overlayfs and one on btrfs also kept their
+connections in a manual upgrade from 0.5.0. ZFS and NFS were not tested.
 
 ## What remains
 
