@@ -35,7 +35,7 @@ No test was run. No mutation was deleted, and each edit of the 226 mutations mat
 | Fixtures of the clone, balancer, membership, record writer and throttle tests | Refactored only. |
 | Two zones wait for both; a resume does not undo `volume migrate`; a start refuses a connected client; an attached volume is not retyped; a partial discard of a shared block needs space | Deliberate costs of fixes, each in the manual. |
 
-The documents of the last five weaker rows have been corrected. Their limits still lack expected-failure tests.
+Each of these has since been changed as proposed, except that the new limits still lack expected-failure tests. Memory files are now refused only on FUSE.
 
 ## Wording and duplicates
 
