@@ -12,6 +12,7 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [G1](G1-refused-record.md), [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md), [G85](G85-full-thin-store-stops-cleaning.md) | A cluster is above 80%, a guest grows faster than copies move, or a thin store's file system is full | Growing volumes wait for space that the cluster has elsewhere. On a full file system all writes wait, and sometimes discards |
 | [L86](L86-two-lost-stores-of-three.md) | Three hosts lose two stores, and etcd is rolled back | A fenced owner serves again |
 | L103 | `virsh restore` gets the image of a memory snapshot, after which the same instance has written | The guest corrupts its file systems |
+| [W130](W130-reload-exempts-writes-from-the-limit.md) | A daemon reloads | The writes in flight pass the I/O limit |
 | [P19](P19-real-time-priority.md) | A guest's thread shares cores with real-time I/O threads | Its write p99 rises to 30 ms |
 | [L80](L80-one-domain-acknowledges.md), rest | A domain with three members is lost during a move; a takeover reaches only one domain | The volume needs a salvage; the adopted writes are in that domain only |
 | [G95](G95-planner-does-not-finish.md), rest | A repair's targets keep dying until the volume lists 15 members | It waits for one to return |
@@ -38,6 +39,13 @@ Independent model testers have shown these on the real programs. No fix has been
 
 | Id | Bug | Cause |
 |---|---|---|
+| L106 | `abort-migration` exits with 0, but a destination without etcd keeps the volume | An outdated record names that host as the source of an earlier migration |
+| G154 | A clone in the other of two zones makes its parent depend on that zone; new with L79's fix | The spread gives no preference to the guest's zone |
+| G155 | After the loss of one of two zones, a restart stops a `spread` volume; new with L80's fix | Spares are added on hosts that have just died, and the takeover awaits them |
+| G156 | Repairs into a host's other store leave one complete copy; new with G96's fix | The store is admitted for the present size of a volume that still grows |
+| G157 | `snapshot create` fails while a closed connection's writes wait for the I/O limit; new with P28's fix | The cut waits for them, and has 2 s |
+| W144 | A recovery restores a former parent that was deleted while three members were down; new with L76's fix | Their silence looks like a refusal |
+| W145 | During the upgrade, a grant takes down the only instance that can lead; new with L78's fix | An instance of 0.5.0 counts as a standby |
 | W141 | `salvage` calls a half-received volume complete | It reads the record only before its survey |
 | W140 | A saved guest misses a growth by a multiple of 8,191 sectors | The ring holds a 13-bit hash of the size |
 | W142 | The documented retention job exits with 0 when `merge-export` fails | A pipeline hides the status |

@@ -22,11 +22,8 @@ void ThrottledDevice::set_limits(const proto::IoLimits& limits) {
 
 template <class Function>
 void ThrottledDevice::submit_request(bool is_write, uint64_t cost_bytes, Function start) {
-  if (!has_started_(is_write)) {
-    if (is_write) charge_request(cost_bytes, loop_.get_time());
+  if (!has_started_(is_write) || (waiting_requests_.empty() && try_admit(cost_bytes)))
     return start();
-  }
-  if (waiting_requests_.empty() && try_admit(cost_bytes)) return start();
   waiting_requests_.push_back({cost_bytes, std::move(start)});
   schedule_pause_check();
 }
@@ -48,13 +45,9 @@ bool ThrottledDevice::try_admit(uint64_t cost_bytes) {
     return false;
   }
   expedited_count_ = expedited_bytes_ = 0;
-  charge_request(cost_bytes, now);
-  return true;
-}
-
-void ThrottledDevice::charge_request(uint64_t cost_bytes, Instant now) {
   operations_.charge(1, now);
   bytes_.charge(cost_bytes, now);
+  return true;
 }
 
 void ThrottledDevice::start_waiting_requests() {
@@ -72,7 +65,8 @@ void ThrottledDevice::expedite_requests() {
     waiting_requests_.pop_front();
     ++expedited_count_;
     expedited_bytes_ += request.cost_bytes;
-    charge_request(request.cost_bytes, loop_.get_time());
+    operations_.charge(1, loop_.get_time());
+    bytes_.charge(request.cost_bytes, loop_.get_time());
     request.start();
   }
   forward_abandoned_writes();

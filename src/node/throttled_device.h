@@ -22,9 +22,9 @@ class ThrottledDevice final : public BlockDevice {
   static constexpr uint64_t kMaxExpeditedCount = 4096;
   static constexpr uint64_t kMaxExpeditedBytes = 256 * kMiB;
 
-  // `device` outlives this object. Requests pass without a delay until has_started() returns true,
+  // `device` outlives this object. Requests pass without a charge until has_started() returns true,
   // so that an attachment gets all the writes that are repeated after a restart before it serves,
-  // and a destination can drop those of a client that disconnects. Those writes are still charged.
+  // and a destination can drop those of a client that disconnects.
   ThrottledDevice(EventLoop& loop, BlockDevice& device, Callback<bool(bool is_write)> has_started)
       : loop_(loop), device_(device), has_started_(std::move(has_started)), timer_(loop) {}
 
@@ -75,7 +75,6 @@ class ThrottledDevice final : public BlockDevice {
   void submit_request(bool is_write, uint64_t cost_bytes, Function start);
   Instant get_ready_time() const { return std::max(operations_.ready_time, bytes_.ready_time); }
   bool try_admit(uint64_t cost_bytes);
-  void charge_request(uint64_t cost_bytes, Instant now);
   void start_waiting_requests();
   void schedule_pause_check();
   void forward_abandoned_writes();

@@ -48,8 +48,7 @@ class ThrottledDeviceTest : public testing::Test {
   sim::Scheduler scheduler{1};
   sim::Process process{scheduler, "host"};
   RecordingDevice device;
-  bool has_started = true;
-  ThrottledDevice throttled{process, device, [this](bool /*is_write*/) { return has_started; }};
+  ThrottledDevice throttled{process, device, [](bool /*is_write*/) { return true; }};
   uint64_t next_offset = 0;
 };
 
@@ -102,19 +101,6 @@ TEST_F(ThrottledDeviceTest, RepeatedStopsExpediteABoundedSizeUntilTheLimitHasCov
   throttled.expedite_requests();
   EXPECT_EQ(count_started(), 2 * (1 + kRequestCount));
   EXPECT_TRUE(std::ranges::is_sorted(device.offsets));
-}
-
-TEST_F(ThrottledDeviceTest, WritesBeforeTheStartPassAtOnceAndDelayLaterOnes) {
-  set_limits(100, 0);
-  has_started = false;
-  for (int index = 0; index < 200; ++index) throttled.write_zeroes(0, kSectorBytes, {});
-  EXPECT_EQ(count_started(), 200);
-  has_started = true;
-  submit_requests(1, kSectorBytes);
-  scheduler.run_for(1500ms);
-  EXPECT_EQ(count_started(), 200);
-  scheduler.run_for(1s);
-  EXPECT_EQ(count_started(), 201);
 }
 
 TEST_F(ThrottledDeviceTest, KeepsTheRateAndTheOrderAndSavesOnlyOneBurst) {
