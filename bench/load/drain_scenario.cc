@@ -111,7 +111,10 @@ class DrainScenario {
     REMORA_RETURN_IF_ERROR(cluster_.run_command({"host", "drain", source_}));
     REMORA_ASSIGN_OR_RETURN(const VolumeStatus status,
                             cluster_.get_volume(get_database().volume_name));
-    result_["destination_had_member"] = status.find_member(destination_) != nullptr;
+    const MemberStatus* member = status.find_member(destination_);
+    result_["destination_had_member"] = member != nullptr;
+    result_["destination_had_data"] =
+        member != nullptr && (member->role != "spare" || member->completeness > 0);
 
     const Clock::time_point migration_start_time = Clock::now();
     REMORA_RETURN_IF_ERROR(migrate_instances(moves));

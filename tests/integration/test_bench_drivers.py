@@ -182,7 +182,8 @@ def test_real_shape_drains_under_all_conditions(tmp_path):
     report = json.loads((tmp_path / "build0-run1-real.json").read_text())
     assert report["passed"]
     assert report["read_back_bytes"] > 0
-    assert not report["result"]["destination_had_member"]
+    # The small stores fill while they age, and a replaced spare has no other host.
+    assert not report["result"]["destination_had_data"]
 
 
 @requires_rig
