@@ -46,6 +46,7 @@ Independent model testers have shown these on the real programs. No fix has been
 | G157 | `snapshot create` fails while a closed connection's writes wait for the I/O limit; new with P28's fix | The cut waits for them, and has 2 s |
 | W144 | A recovery restores a former parent that was deleted while three members were down; new with L76's fix | Their silence looks like a refusal |
 | W145 | During the upgrade, a grant takes down the only instance that can lead; new with L78's fix | An instance of 0.5.0 counts as a standby |
+| W146 | `status` calls a store nearly full at 26% without the cause, until its map meets ENOSPC; new with G8's fix | The report does not say that the map's reserve limits the store |
 | W141 | `salvage` calls a half-received volume complete | It reads the record only before its survey |
 | W140 | A saved guest misses a growth by a multiple of 8,191 sectors | The ring holds a 13-bit hash of the size |
 | W142 | The documented retention job exits with 0 when `merge-export` fails | A pipeline hides the status |

@@ -64,11 +64,12 @@ class FaultyHost:
                 guest.write(random.choice(offsets), length)
                 guest.check_range(random.choice(offsets), length)
 
-    def send_requests_until_condition(self, code, renew_fault=lambda: None):
+    def send_requests_until_condition(self, code, renew_fault=lambda: None, text=""):
         def list_subjects():
             renew_fault()
             self.send_mixed_requests()
-            return get_subjects(self.cluster.run("status"), code)
+            status = self.cluster.run("status")
+            return text in str(status["conditions"]) and get_subjects(status, code)
         assert wait_until(list_subjects, description=code) == [f"store host0:{self.directory}"]
 
     def overwrite_other_store(self):
@@ -199,8 +200,8 @@ def test_full_file_system_of_a_map_pauses_only_its_store(host):
         """Repeated, because the map frees its reserve and its obsolete tables."""
         with filler_path.open("ab") as filler, pytest.raises(OSError, match="No space left"):
             os.posix_fallocate(filler.fileno(), 0, 1024 * MIB)
-    host.send_requests_until_condition("store_nearly_full", fill_file_system)
-    assert "ENOSPC" in host.cluster.run_as_text("status")
+    # The map's reserve makes the store nearly full before a write fails.
+    host.send_requests_until_condition("store_nearly_full", fill_file_system, text="ENOSPC")
     host.overwrite_other_store()
     host.guest.check_content()
     filler_path.unlink()
