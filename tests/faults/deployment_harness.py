@@ -26,7 +26,7 @@ from tests.faults.checker import check_history
 from tests.faults.client import SECTOR_BYTES, encode_sector
 from tests.faults.deployed_cluster import (HOST_NAMES, PLACEMENT_NAMES, PROCESS_NAMES,
                                            DeployedCluster)
-from tests.faults.deployment_injector import SHEDDING_MESSAGE, DeploymentInjector
+from tests.faults.deployment_injector import DeploymentInjector
 from tests.faults.harness import (CONCURRENT_FAULT_COUNT, FIXED_VOLUME_VHOST_USER_FRACTIONS,
                                   MOVING_VOLUME_COUNT, REPORTED_VIOLATION_COUNT, VOLUME_BYTES,
                                   return_hosts_to_service)
@@ -291,8 +291,6 @@ def run_rounds(cluster: DeployedCluster, firewall: Firewall, arguments: argparse
         shutil.rmtree(history_directory)
         assert not cluster.find_crashes(), cluster.find_crashes()
         counts += current_round.counts
-        counts["sheddings"] = sum(cluster.read_log(host).count(SHEDDING_MESSAGE)
-                                  for host in HOST_NAMES)
         print(f"round with seed {seed} passed; totals:",
               ", ".join(f"{name}: {count}" for name, count in sorted(counts.items())), flush=True)
         if time.monotonic() > deadline:

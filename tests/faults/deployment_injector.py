@@ -15,8 +15,7 @@ from tests.faults.deployed_cluster import (ETCD_NAMES, HOST_NAMES, PLACEMENT_NAM
 from tests.faults.injector import FaultChoice, Injector
 from tests.support.network import Firewall
 
-SHEDDING_MESSAGE = "stops receiving writes"
-SHEDDING_TIMEOUT_S = 8
+MAX_CONGESTION_DURATION_S = 9.5
 CORRUPTED_BYTE_COUNT = 100
 CONGESTED_BYTES_PER_SECOND = [700_000, 1_500_000, 3_000_000]
 
@@ -37,7 +36,7 @@ class DeploymentInjector(Injector):
                     (self._kill_process, ETCD_NAMES + PLACEMENT_NAMES),
                     (self._cut_power, HOST_NAMES), (self._cut_power, HOST_NAMES),
                     (self._congest_links, HOST_NAMES), (self._congest_links, HOST_NAMES),
-                    (self._destroy_hosts_while_shedding, HOST_NAMES),
+                    (self._destroy_hosts_during_congestion, HOST_NAMES),
                     (self._corrupt_disk, HOST_NAMES)]
         return [(inject_fault, names) for inject_fault, names in choices
                 if not self._fault_names or inject_fault.__name__[1:] in self._fault_names]
@@ -77,18 +76,11 @@ class DeploymentInjector(Injector):
         with self._queue_packets(generator):
             self._hold_fault("congestion", "of all hosts", generator)
 
-    def _destroy_hosts_while_shedding(self, host: str, generator: random.Random) -> None:
+    def _destroy_hosts_during_congestion(self, host: str, generator: random.Random) -> None:
         """Wipes as many of two hosts as the round's budget allows, and kills the others."""
-        def count_sheddings() -> int:
-            return sum(self._cluster.read_log(name).count(SHEDDING_MESSAGE) for name in HOST_NAMES)
-
-        previous_count = count_sheddings()
         with ExitStack() as stack:
             with self._queue_packets(generator):
-                for _ in range(SHEDDING_TIMEOUT_S * 4):
-                    if self._is_finished.wait(0.25) or count_sheddings() > previous_count:
-                        break
-                if self._is_finished.wait(generator.uniform(0, 1.5)):
+                if self._is_finished.wait(generator.uniform(0, MAX_CONGESTION_DURATION_S)):
                     return
                 hosts = [host, *stack.enter_context(
                     self._lock_idle_processes([generator.choice(HOST_NAMES)]))]
@@ -97,8 +89,7 @@ class DeploymentInjector(Injector):
             for name in wiped_hosts:
                 self._record_fault("wipe", name)
                 self._cluster.wipe(name)
-            self._hold_fault("kill while shedding" if count_sheddings() > previous_count
-                             else "kill in congestion", ",".join(hosts), generator)
+            self._hold_fault("kill in congestion", ",".join(hosts), generator)
             self._cluster.restart(*hosts)
 
     def _erase_etcd(self, name: str, generator: random.Random) -> None:

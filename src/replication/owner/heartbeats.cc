@@ -116,7 +116,7 @@ proto::HeartbeatRequest Heartbeats::make_request(const MemberLink& link) const {
       *request.mutable_fill() = make_fill_order(link);
       request.mutable_fill()->clear_through_sequence();
     }
-  } else if (link.is_streaming() && !(link.is_shed && link.is_full())) {
+  } else if (link.is_streaming()) {
     *request.mutable_fill() = make_fill_order(link);
   }
   return request;
@@ -133,7 +133,7 @@ proto::FillOrder Heartbeats::make_fill_order(const MemberLink& target) const {
   if (!links_.has_quorum([&](const MemberLink& link) {
         const bool is_unknown = &link != &target && link.state != MemberLink::State::kFailed &&
                                 !link.session.has_answered_fill_order;
-        return link.session.is_complete || (link.is_full() && (link.is_shed || is_unknown));
+        return link.session.is_complete || (link.is_full() && is_unknown);
       })) {
     order.set_purpose(proto::FILL_PURPOSE_REPAIR);
   } else if (serves_guest) {
@@ -180,7 +180,6 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
   session.is_complete =
       request.has_fill() && request.role() != proto::ROLE_SPARE && !report.is_damaged &&
       report.get_complete_through() >= Sequence(request.fill().through_sequence());
-  session.is_complete &= !link.is_shed;
   session.has_answered_fill_order |= request.has_fill();
   link.is_reported_lost = link.is_abandoned = false;  // The store may have been readmitted.
   const bool was_nearly_full = std::exchange(link.is_nearly_full, report.is_nearly_full);

@@ -34,8 +34,7 @@ struct MemberLink {
     uint32_t unanswered_count = 0;
     uint64_t unanswered_bytes = 0;
     bool is_timing_append = false;  // The one sent at `timed_append_time` is unanswered.
-    Instant last_timed_send_time;   // These two describe the last timed append that was answered.
-    Duration last_timed_latency{};
+    Duration last_timed_latency{};  // Of the last timed append that was answered.
     Duration min_timed_latency = Duration::max();
     Sequence checked_sequence;  // `acknowledged_sequence` at the last check for late members.
 
@@ -55,9 +54,7 @@ struct MemberLink {
   bool is_streaming() const { return state == State::kStreaming; }
   bool is_spare() const { return member.role() == proto::ROLE_SPARE; }
   bool is_full() const { return member.role() == proto::ROLE_FULL; }
-  // Receives records only while others are late or missing.
-  bool is_standby() const { return is_spare() || is_shed; }
-  bool is_streaming_copy() const { return is_streaming() && !is_standby(); }
+  bool is_streaming_copy() const { return is_streaming() && !is_spare(); }
   bool is_counted() const { return !is_suspended && !member.is_excluded(); }
   bool has_counted_report(uint64_t min_round) const {
     return is_counted() && is_announced && session.report && session.report_round >= min_round;
@@ -80,7 +77,6 @@ struct MemberLink {
   bool is_suspended = false;  // A swap that removes or excludes the member may be applied.
   // A quorum of witnesses has stored its addition, or the end of its exclusion.
   bool is_announced = false;
-  bool is_shed = false;  // See LogShedder.
   bool is_nearly_full = false;
   // See StoreUsage. The initial value applies between a handover and the first report.
   uint64_t append_window_bytes = 256 * kKiB;

@@ -182,7 +182,6 @@ void Owner::start_after_handover(const proto::ReleaseResponse& release) {
       release.cause() != proto::SWITCHOVER_CAUSE_UNKNOWN
           ? release.cause()
           : get_switchover_cause(release.has_direct_successor(), listener_.has_started_guest()));
-  shedder_.set_source_host(record_.attachment().host());
   *record_.mutable_successor() = successor;
   record_handover(record_, release_sequence);
   if (release.has_direct_successor()) heartbeats_.set_direct_successor(successor);
@@ -260,7 +259,6 @@ void Owner::set_phase(Phase phase) {
     if (const auto& ancestors = metadata::get_ancestors(record_); !ancestors.empty())
       clone_reader_.emplace(*reads_, ParentLayer(ancestors, make_cache_opener(host_)));
   } else {
-    shedder_.disable_shedding();  // Every copy receives the release.
     clone_reader_.reset();
     reads_.reset();
     membership_.cancel_probe(make_owner_change_error());
@@ -309,9 +307,6 @@ Sequence Owner::append(const RecordHeader& header, Buffer data) {
 void Owner::handle_commit(Instant issue_time) {
   lease_.extend(issue_time);
   if (is_serving()) host_.record_commit(issue_time);
-  // The stream is in the middle of a reply.
-  if (shedder_.update_links())
-    host_.loop.defer(lifetime_.guard([this] { stream_.handle_link_change(); }));
   record_end_if_finished();
   if (is_serving() || phase_ == Phase::kReleasing) listener_.handle_write_progress();
   cutter_.handle_commit();
@@ -320,7 +315,6 @@ void Owner::handle_commit(Instant issue_time) {
 
 void Owner::handle_report() {
   if (announcer_.announce_members()) stream_.handle_link_change();
-  if (shedder_.update_links()) stream_.handle_link_change();
   lease_.extend(links_.find_quorum_value(Instant::min(),
                                          [](const MemberLink& link) { return link.lease_start; }));
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
@@ -361,7 +355,6 @@ void Owner::handle_link_failure(MemberLink& link, const absl::Status& status) {
   link.session_lifetime.reset();
   idle_round_count_ = std::min(idle_round_count_, kIdleRoundCount - 1);
   stream_.forget_members(link.bit);
-  shedder_.update_links();
   stream_.handle_link_change();
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
   start_serving_if_ready();

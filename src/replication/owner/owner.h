@@ -6,7 +6,6 @@
 #include "replication/owner/clone_reader.h"
 #include "replication/owner/epoch_closer.h"
 #include "replication/owner/heartbeat_barrier.h"
-#include "replication/owner/log_shedder.h"
 #include "replication/owner/member_announcer.h"
 #include "replication/owner/member_exclusion.h"
 #include "replication/owner/membership.h"
@@ -145,7 +144,6 @@ class Owner final : public BlockReader,
   MemberLinks links_;
   WitnessQuorum witnesses_{host_, record_, record_revision_, links_};
   MemberAnnouncer announcer_{writer_, links_, witnesses_};
-  LogShedder shedder_{host_.loop, record_, links_};
   FairShare share_;
   WriteStream stream_;
   ReadHeat heat_;

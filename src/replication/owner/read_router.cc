@@ -109,8 +109,8 @@ void ReadRouter::forget_members(MemberMask members) {
 MemberLink* ReadRouter::choose_member(const Read& read, Instant now) {
   // A member that is stalled accumulates unanswered appends, and so is avoided.
   const auto get_cost = [&](const MemberLink& link) {
-    return std::tuple(link.is_shed, get_state(link.bit).is_avoided(now), !link.is_local,
-                      !link.is_full(), link.session.unanswered_count);
+    return std::tuple(get_state(link.bit).is_avoided(now), !link.is_local, !link.is_full(),
+                      link.session.unanswered_count);
   };
   MemberLink* best = nullptr;
   for (const auto& link : links_) {

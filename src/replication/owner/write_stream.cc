@@ -132,7 +132,7 @@ MemberMask WriteStream::select_spares() const {
   enum class Sharing : uint8_t { kNone, kZone, kDomain };
   for (const Sharing sharing : {Sharing::kNone, Sharing::kZone, Sharing::kDomain}) {
     for (const auto& link : links_) {
-      if (!link->is_streaming() || !link->is_standby()) continue;
+      if (!link->is_streaming() || !link->is_spare()) continue;
       if (links_.can_commit(quorum)) return spares;
       if (sharing < Sharing::kZone && (link->zone_members & quorum) != 0) continue;
       if (sharing < Sharing::kDomain && (link->domain_members & quorum) != 0) continue;
@@ -145,7 +145,7 @@ MemberMask WriteStream::select_spares() const {
 }
 
 bool WriteStream::is_receiving(const MemberLink& link) const {
-  return link.is_streaming() && (!link.is_standby() || (select_spares() & link.bit) != 0);
+  return link.is_streaming() && (!link.is_spare() || (select_spares() & link.bit) != 0);
 }
 
 // That is the slowest remote member of four or more, as during a relocation. Holding keeps it the
@@ -170,7 +170,7 @@ void WriteStream::send_records(MemberLink& link) {
   if (!is_receiving(link)) return;
   MemberLink::Session& session = link.session;
   const bool is_skipped = (skipped_members_ & link.bit) != 0;
-  if (link.is_standby() || is_skipped || session.next_sequence < first_sequence_) {
+  if (link.is_spare() || is_skipped || session.next_sequence < first_sequence_) {
     session.next_sequence = std::max(session.next_sequence, commit_point_ + 1);
   }
   Sequence end = is_skipped ? session.next_sequence : get_last_sequence() + 1;
@@ -234,7 +234,6 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
     link.session.is_timing_append = false;
     const Instant now = loop_.get_time();
     link.append_latency.record_request(link.timed_append_time, now);
-    link.session.last_timed_send_time = link.timed_append_time;
     link.session.last_timed_latency = now - link.timed_append_time;
     link.session.min_timed_latency =
         std::min(link.session.min_timed_latency, link.session.last_timed_latency);
@@ -321,8 +320,8 @@ void WriteStream::start_hedge_timer() {
 bool WriteStream::are_others_silent(MemberMask answered) {
   const Instant now = loop_.get_time();
   if (answered == 0) commit_time_ = now;  // The silence counts from the first answer.
-  const MemberMask spares = links_.select(
-      [](const MemberLink& link) { return link.is_streaming() && link.is_standby(); });
+  const MemberMask spares =
+      links_.select([](const MemberLink& link) { return link.is_streaming() && link.is_spare(); });
   return commit_point_ < get_last_sequence() &&
          links_.can_commit(static_cast<MemberMask>(answered | spares)) &&
          now >= std::max(commit_time_, get_entry(commit_point_ + 1).issue_time) + kSilenceTimeout;

@@ -1,11 +1,10 @@
 // Random seeds rarely congest the network while a member is incoming.
-#include "replication/owner/log_shedder.h"
 #include "simulation/cluster/scenario_fixture.h"
 
 namespace remora::sim {
 namespace {
 
-class LogSheddingTest : public ScenarioFixture {
+class CongestedRelocationTest : public ScenarioFixture {
  protected:
   // Leaves a prepared migration whose copy is unfinished.
   void SetUp() override {
@@ -73,11 +72,10 @@ class LogSheddingTest : public ScenarioFixture {
     return get_highest(host) > before;
   }
 
-  void shed_source() {
+  void migrate_and_congest() {
     ASSERT_NO_FATAL_FAILURE(run_command(Command::kMigrate));
     ASSERT_NO_FATAL_FAILURE(run_writes(1s));
     ASSERT_NO_FATAL_FAILURE(run_congested_writes(1s));
-    ASSERT_FALSE(receives_writes(*source));
   }
 
   void lose_far_hosts() {
@@ -97,57 +95,46 @@ class LogSheddingTest : public ScenarioFixture {
   std::vector<Host*> far_hosts;
 };
 
-TEST_P(LogSheddingTest, ShedDestinationReceivesTheRelease) {
+TEST_P(CongestedRelocationTest, DestinationReceivesEveryWriteAndTheRelease) {
   ASSERT_NO_FATAL_FAILURE(run_congested_writes(1s));
-  ASSERT_FALSE(receives_writes(*destination));
+  EXPECT_TRUE(receives_writes(*destination));
   ASSERT_NO_FATAL_FAILURE(run_command(Command::kMigrate));
   ASSERT_TRUE(receives_writes(*destination));
   EXPECT_NE(get_replica(*destination).get_release().sequence, Sequence());
   check_recovery();
 }
 
-// The source lacks the newest writes, and the destination the oldest and those of its own gap.
-TEST_P(LogSheddingTest, SurvivesTheLossOfBothFarCopies) {
+TEST_P(CongestedRelocationTest, ThreeCopiesStayComplete) {
+  ASSERT_NO_FATAL_FAILURE(migrate_and_congest());
+  const Sequence commit_point = get_replica(*destination).get_commit_point();
+  ASSERT_NO_FATAL_FAILURE(run_writes(1s));
+  ASSERT_EQ(get_role(*destination), proto::ROLE_INCOMING);
+  const std::vector<Host*> full_hosts = list_hosts(proto::ROLE_FULL);
+  ASSERT_EQ(full_hosts.size(), kCopyCount);
+  for (Host* host : full_hosts) {
+    EXPECT_TRUE(receives_writes(*host)) << host->get_name();
+    EXPECT_GE(get_replica(*host).get_coverage().get_complete_through(), commit_point);
+  }
+  check_recovery();
+}
+
+TEST_P(CongestedRelocationTest, SurvivesTheLossOfBothFarCopies) {
   ASSERT_NO_FATAL_FAILURE(run_congested_writes(1s));
-  ASSERT_FALSE(receives_writes(*destination));
-  ASSERT_NO_FATAL_FAILURE(shed_source());
+  ASSERT_NO_FATAL_FAILURE(migrate_and_congest());
   lose_far_hosts();
   EXPECT_TRUE(wait_for_write(5s));
   check_recovery();
 }
 
-TEST_P(LogSheddingTest, SurvivesTheLossOfBothFarCopiesAndAPowerLoss) {
-  ASSERT_NO_FATAL_FAILURE(shed_source());
+TEST_P(CongestedRelocationTest, SurvivesTheLossOfBothFarCopiesAndAPowerLoss) {
+  ASSERT_NO_FATAL_FAILURE(migrate_and_congest());
   lose_far_hosts();
   for (Host* host : {source, destination}) host->get_process().crash(CrashKind::kPowerLoss);
   for (Host* host : {source, destination}) host->start_daemon();
   check_recovery();
 }
 
-// With two complete copies, the destination's paused fill becomes a repair too. If it ends first,
-// one of the four members is removed.
-TEST_P(LogSheddingTest, ThreeCopiesAreCompleteAfterTheMaxDuration) {
-  ASSERT_NO_FATAL_FAILURE(shed_source());
-  const Duration max_duration = LogShedder::get_max_duration(volume->record.size_bytes());
-  ASSERT_TRUE(simulation->run_for(max_duration - 5s));
-  ASSERT_EQ(get_role(*destination), proto::ROLE_INCOMING);
-  ASSERT_FALSE(receives_writes(*source));
-  ASSERT_TRUE(simulation->run_for(4s));
-  ASSERT_NO_FATAL_FAILURE(run_congested_writes(1s));
-  EXPECT_TRUE(receives_writes(*source) || get_role(*source) == proto::ROLE_UNSPECIFIED);
-  ASSERT_NO_FATAL_FAILURE(run_writes(4s));
-  std::vector<Host*> full_hosts = list_hosts(proto::ROLE_FULL);
-  if (get_role(*destination) == proto::ROLE_FULL) full_hosts.push_back(destination);
-  ASSERT_EQ(full_hosts.size(), kCopyCount);
-  const Sequence commit_point = get_replica(*destination).get_commit_point();
-  for (Host* host : full_hosts) {
-    EXPECT_TRUE(receives_writes(*host));
-    EXPECT_GE(get_replica(*host).get_coverage().get_complete_through(), commit_point);
-  }
-  check_recovery();
-}
-
-INSTANTIATE_TEST_SUITE_P(Seed, LogSheddingTest, ::testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seed, CongestedRelocationTest, ::testing::Range<uint64_t>(1, 4));
 
 }  // namespace
 }  // namespace remora::sim
