@@ -6,3 +6,12 @@
   The first survey also fetched uncommitted records after the snapshot, which a running owner commits meanwhile.
 - **Fix:** the survey has a size of its own, and a snapshot's survey ignores later sequences from the start.
 - **Test:** `SnapshotIgnoresLaterTailsAndTheChunksThatAResizeHasAdded`.
+
+## It still failed on a volume that was being written
+
+An independent model tester found that. With one writer on five hosts, 4 of 18 salvages failed after their copy.
+
+- **Cause:** the final check took any trim of a spare for a change of the snapshot, and a running owner trims its spares continually.
+- **Fix:** a trim of later sequences does not count. A spare also drops the snapshot's own writes, so it is not read if two complete copies answer.
+  With fewer, the owner cannot trim it. One complete copy does not suffice, because only a spare could then replace a damaged block.
+- **Tests:** `test_snapshot_is_salvaged_while_its_volume_is_written`, `SnapshotNeedsNoSpareBesideTwoCompleteCopies`.

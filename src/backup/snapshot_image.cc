@@ -64,6 +64,7 @@ std::unique_ptr<SnapshotReader> SnapshotImage::open_layer(const proto::Ancestor&
   const auto load_record = [this, layer](ResultCallback<proto::VolumeRecord> done) {
     const auto sources = access_.find_sources(layer.name().substr(0, layer.name().find('@')),
                                               VolumeId(layer.volume_id()));
+    lookup_status_ = sources.status();
     if (!sources.ok()) return done(sources.status());
     for (const proto::HostRecord& host : sources->hosts()) addresses_[host.name()] = host.address();
     done(sources->record());
@@ -88,21 +89,22 @@ SnapshotImage::RequestPointer SnapshotImage::start_read(BlockSet::Interval block
   return request;
 }
 
-// Time is counted in polls, so a process that was suspended does not time out.
+// A run of the loop includes blocking lookups. It may also include a suspension of the process,
+// which alone must not cause a timeout.
 absl::Status SnapshotImage::wait_for_request(const Request& request) const {
   Timer timer(access_.get_loop());
   Duration waited{};
   while (!request.result) {
     if (waited >= kProgressTimeout) {
       return absl::UnavailableError(
-          fmt::format("no member has supplied block {} of snapshot '{}' for {} s",
-                      request.blocks.begin, name_, kProgressTimeout / 1s));
+          fmt::format("no member has supplied block {} of snapshot '{}' for {} s{}{}",
+                      request.blocks.begin, name_, kProgressTimeout / 1s,
+                      lookup_status_.ok() ? "" : ": ", std::string(lookup_status_.message())));
     }
-    timer.start(kPollInterval, [&] {
-      waited += kPollInterval;
-      access_.stop_loop();
-    });
+    const Instant start_time = access_.get_loop().get_time();
+    timer.start(kPollInterval, [this] { access_.stop_loop(); });
     REMORA_RETURN_IF_ERROR(access_.run_loop());
+    waited += std::min(access_.get_loop().get_time() - start_time, kProgressTimeout / 2);
   }
   if (request.result == IoError::kNone) return absl::OkStatus();
   if (request.result == IoError::kDeleted)
@@ -112,24 +114,31 @@ absl::Status SnapshotImage::wait_for_request(const Request& request) const {
       fmt::format("block {} of snapshot '{}' has no intact copy", request.blocks.begin, name_));
 }
 
-absl::Status SnapshotImage::write_result(const Request& request, ImageWriter& image) const {
+absl::Status SnapshotImage::write_result(const Request& request, ImageWriter& image,
+                                         BlockSet* damaged_blocks) const {
   const auto [begin, end] = request.blocks;
   absl::Status status = wait_for_request(request);
   if (status.ok())
     return request.data.empty() ? image.zero_blocks(begin, end - begin)
                                 : image.write_blocks(begin, view_text(request.data));
-  if (!absl::IsDataLoss(status) || end - begin == 1) return status;
+  if (!absl::IsDataLoss(status)) return status;
+  if (end - begin == 1) {
+    if (damaged_blocks == nullptr) return status;
+    damaged_blocks->add(begin, end);
+    return absl::OkStatus();
+  }
   // Each member may be damaged in another block.
   for (BlockIndex block = begin; block < end; ++block)
-    REMORA_RETURN_IF_ERROR(write_result(*start_read({block, block + 1}), image));
+    REMORA_RETURN_IF_ERROR(write_result(*start_read({block, block + 1}), image, damaged_blocks));
   return absl::OkStatus();
 }
 
-absl::Status SnapshotImage::copy_blocks(BlockSet blocks, Sequence since, ImageWriter& image) const {
+absl::Status SnapshotImage::copy_blocks(BlockSet blocks, Sequence since, ImageWriter& image,
+                                        BlockSet* damaged_blocks) const {
   std::deque<RequestPointer> requests;
   const auto write_results = [&](size_t remaining_count) -> absl::Status {
     for (; requests.size() > remaining_count; requests.pop_front())
-      REMORA_RETURN_IF_ERROR(write_result(*requests.front(), image));
+      REMORA_RETURN_IF_ERROR(write_result(*requests.front(), image, damaged_blocks));
     return absl::OkStatus();
   };
   REMORA_RETURN_IF_ERROR(list_transfers(std::move(blocks), since, [&](const BlockRun& run) {
@@ -176,6 +185,13 @@ absl::StatusOr<uint64_t> SnapshotImage::count_data_blocks(Sequence since) const 
 absl::Status SnapshotImage::read_blocks(const BlockSet& blocks, BlockVisitor visit) const {
   NonzeroBlockVisitor visitor(visit);
   return copy_blocks(blocks, Sequence(), visitor);
+}
+
+absl::StatusOr<BlockSet> SnapshotImage::read_intact_blocks(BlockVisitor visit) const {
+  NonzeroBlockVisitor visitor(visit);
+  BlockSet damaged_blocks;
+  REMORA_RETURN_IF_ERROR(copy_blocks(get_all_blocks(), Sequence(), visitor, &damaged_blocks));
+  return damaged_blocks;
 }
 
 }  // namespace remora::backup

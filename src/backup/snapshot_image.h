@@ -33,8 +33,12 @@ class SnapshotImage final : public ImageReader {
 
   BlockSet get_all_blocks() const { return {{}, end_block_}; }
   // Writes those of `blocks` that were written or zeroed after `since`, in ascending order.
-  absl::Status copy_blocks(BlockSet blocks, Sequence since, ImageWriter& image) const;
+  // A block without an intact copy is added to `damaged_blocks`, or is an error if that is null.
+  absl::Status copy_blocks(BlockSet blocks, Sequence since, ImageWriter& image,
+                           BlockSet* damaged_blocks = nullptr) const;
   absl::Status read_blocks(const BlockSet& blocks, BlockVisitor visit) const override;
+  // Like read_blocks() of all blocks, but skips and returns those that have no intact copy.
+  absl::StatusOr<BlockSet> read_intact_blocks(BlockVisitor visit) const;
   absl::Status add_data_chunks(ChunkBitmap& chunks) const;
   // Counts the blocks that were written after `since`, without reading them.
   absl::StatusOr<uint64_t> count_data_blocks(Sequence since) const;
@@ -55,12 +59,14 @@ class SnapshotImage final : public ImageReader {
                               absl::FunctionRef<absl::Status(const BlockRun&)> visit) const;
   RequestPointer start_read(BlockSet::Interval blocks) const;
   absl::Status wait_for_request(const Request& request) const;
-  absl::Status write_result(const Request& request, ImageWriter& image) const;
+  absl::Status write_result(const Request& request, ImageWriter& image,
+                            BlockSet* damaged_blocks) const;
 
   SnapshotAccess& access_;
   const std::string name_;
   const BlockIndex end_block_;
   std::map<std::string, std::string> addresses_;  // By host.
+  absl::Status lookup_status_;                    // Of the last request for a layer's record.
   rpc::HostChannels channels_;
   std::unique_ptr<SnapshotReader> reader_;
 };

@@ -22,6 +22,12 @@ absl::StatusOr<SendPlan> plan_send(const proto::VolumeRecord& record,
                   Sequence(base.sequence())};
 }
 
+bool is_stream_received(const proto::VolumeRecord& record, const StreamHeader& header) {
+  const auto snapshot = metadata::get_usable_snapshot(record, header.snapshot_name);
+  return snapshot.ok() && snapshot->content_id() == header.content_id &&
+         (record.is_importing() || check_is_unmodified(record, *snapshot).ok());
+}
+
 absl::StatusOr<proto::Snapshot> find_stream_base(const proto::VolumeRecord& record,
                                                  const StreamHeader& header) {
   REMORA_RETURN_IF_ERROR(metadata::check_snapshot_addition(record, header.snapshot_name));

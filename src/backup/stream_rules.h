@@ -15,6 +15,9 @@ struct SendPlan {
 absl::StatusOr<SendPlan> plan_send(const proto::VolumeRecord& record,
                                    const std::string& snapshot_name, const std::string& base_name);
 
+// True if an earlier receive of the stream has created its snapshot, and no later write is
+// complete.
+bool is_stream_received(const proto::VolumeRecord& record, const StreamHeader& header);
 // Returns the snapshot of `record` to which the incremental stream applies.
 absl::StatusOr<proto::Snapshot> find_stream_base(const proto::VolumeRecord& record,
                                                  const StreamHeader& header);

@@ -5,8 +5,9 @@
 
 namespace remora {
 
-absl::StatusOr<std::unique_ptr<ClusterAccess>> ClusterAccess::create(PlacementClient& client) {
-  std::unique_ptr<ClusterAccess> access(new ClusterAccess(client));
+absl::StatusOr<std::unique_ptr<ClusterAccess>> ClusterAccess::create(PlacementClient& client,
+                                                                     Command command) {
+  std::unique_ptr<ClusterAccess> access(new ClusterAccess(client, command));
   REMORA_ASSIGN_OR_RETURN(access->reactor_, Reactor::create());
   REMORA_ASSIGN_OR_RETURN(access->network_,
                           create_network(*access->reactor_, client.get_config().tls));
@@ -23,6 +24,7 @@ absl::StatusOr<proto::VolumeSources> ClusterAccess::find_sources(const std::stri
   proto::VolumeSourcesRequest request;
   request.set_name(volume_name);
   request.set_volume_id(volume_id.value());
+  request.set_command(command_);
   request.set_is_repeated(!requested_names_.insert(volume_name).second);
   return client_.call_idempotent(rpc::kFindVolumeSources, request);
 }

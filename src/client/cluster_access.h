@@ -8,8 +8,11 @@ namespace remora {
 // A command's connections to the hosts.
 class ClusterAccess final : public backup::SnapshotAccess {
  public:
+  using Command = proto::VolumeSourcesRequest::Command;
+
   // `client` outlives the result.
-  static absl::StatusOr<std::unique_ptr<ClusterAccess>> create(PlacementClient& client);
+  static absl::StatusOr<std::unique_ptr<ClusterAccess>> create(PlacementClient& client,
+                                                               Command command);
 
   Reactor& get_loop() override { return *reactor_; }
   Network& get_network() override { return *network_; }
@@ -19,9 +22,10 @@ class ClusterAccess final : public backup::SnapshotAccess {
                                                     VolumeId volume_id) override;
 
  private:
-  explicit ClusterAccess(PlacementClient& client) : client_(client) {}
+  ClusterAccess(PlacementClient& client, Command command) : client_(client), command_(command) {}
 
   PlacementClient& client_;
+  const Command command_;
   std::unique_ptr<Reactor> reactor_;
   std::unique_ptr<Network> network_;
   std::set<std::string> requested_names_;  // Only the first request for each records an event.

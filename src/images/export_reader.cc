@@ -141,6 +141,20 @@ absl::Status ExportReader::list_blocks(
   return absl::OkStatus();
 }
 
+absl::StatusOr<uint64_t> ExportReader::count_allocated_bytes() const {
+  uint64_t data_bytes = 0;
+  const auto add_extent = [&](const Layer&, const ImageFile&, const Extent& extent) {
+    if (extent.file_offset != 0) data_bytes += (extent.end - extent.begin) * kBlockBytes;
+    return absl::OkStatus();
+  };
+  for (auto chunk = mapped_chunks_.find_first(); chunk;
+       chunk = mapped_chunks_.find_first(*chunk + 1)) {
+    REMORA_RETURN_IF_ERROR(resolve_blocks(
+        *chunk, BlockSet(get_first_block(*chunk), get_first_block(*chunk + 1)), add_extent));
+  }
+  return data_bytes;
+}
+
 absl::Status ExportReader::resolve_blocks(ChunkIndex chunk, BlockSet blocks,
                                           ExtentVisitor visit) const {
   if (is_interrupted()) return absl::CancelledError("interrupted");

@@ -20,6 +20,8 @@ class ExportReader final : public backup::ImageReader {
   absl::Status read_blocks(const BlockSet& blocks, BlockVisitor visit) const override;
   // Visits the blocks that the chain defines, as data or as zeros, one chunk at a time.
   absl::Status list_blocks(absl::FunctionRef<absl::Status(const BlockSet&)> visit) const;
+  // Returns the size of the blocks that the chain stores, zeros included. Reads only its tables.
+  absl::StatusOr<uint64_t> count_allocated_bytes() const;
 
  private:
   struct Layer {

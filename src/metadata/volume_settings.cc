@@ -40,8 +40,10 @@ absl::Status check_content_is_complete(const proto::VolumeRecord& record) {
                     record.name()));
   }
   return absl::FailedPreconditionError(fmt::format(
-      "the import of volume '{}' has not finished; if it was killed, detach and delete the volume",
-      record.name()));
+      "the import, restore or receive of volume '{}' has not finished; if it was killed, detach "
+      "the volume and repeat it{}",
+      record.name(),
+      record.snapshots().empty() ? ". An import to a new volume needs `volume delete` first" : ""));
 }
 
 absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate& update) {

@@ -49,11 +49,14 @@ absl::Status make_reloading_error() {
   return absl::UnavailableError("the placement service is loading the recovered metadata");
 }
 
-// One method serves both `host drain` and `host undrain`.
+// Some methods serve several commands.
 template <class Request, class Response>
 std::string get_command_name(const rpc::Method<Request, Response>& method, const Request& request) {
   if constexpr (std::is_same_v<Request, proto::SetHostDrainingRequest>) {
     if (!request.is_draining()) return "host undrain";
+  } else if constexpr (std::is_same_v<Request, proto::VolumeSourcesRequest>) {
+    if (request.command() == Request::COMMAND_SEND) return "snapshot send";
+    if (request.command() == Request::COMMAND_SALVAGE) return rpc::kFindSalvageSources.name;
   }
   return method.name;
 }

@@ -198,6 +198,24 @@ TEST_F(SalvageTest, SnapshotIgnoresLaterTailsAndTheChunksThatAResizeHasAdded) {
   EXPECT_EQ(check_survey_is_current(*this, survey), absl::OkStatus());
 }
 
+TEST_F(SalvageTest, SnapshotNeedsNoSpareBesideTwoCompleteCopies) {
+  proto::VolumeSources sources;
+  *sources.mutable_record() = record;
+  for (proto::Member& member : *sources.mutable_record()->mutable_members())
+    member.set_role(member.host() == "d" ? proto::ROLE_SPARE : proto::ROLE_FULL);
+  proto::Snapshot& snapshot = *sources.mutable_record()->add_snapshots();
+  snapshot.set_name("s");
+  snapshot.set_sequence(1);
+  snapshot.set_size_bytes(kChunkBytes);
+  for (const char* host : {"a", "d"}) add_replica(host).commit_writes({{1, 0, 'a'}});
+  const SalvageSurvey survey_with_spare = survey_snapshot(*this, sources, "s").value();
+  add_replica("b").commit_writes({{1, 0, 'a'}});
+  survey = survey_snapshot(*this, sources, "s").value();
+  replicas.at("d").coverage.remove_through(Sequence(1));
+  EXPECT_TRUE(absl::IsAborted(check_survey_is_current(*this, survey_with_spare)));
+  EXPECT_EQ(check_survey_is_current(*this, survey), absl::OkStatus());
+}
+
 TEST_F(SalvageTest, SurveysAgainIfAReportedTailIsCommitted) {
   FakeReplica& replica = add_replica("a");
   replica.tail = {{1, 0, 'a'}, {2, 1, 'b'}};

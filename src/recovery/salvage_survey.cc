@@ -1,6 +1,7 @@
 #include "recovery/salvage_survey.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "base/status_macros.h"
@@ -122,12 +123,12 @@ absl::Status fetch_tails(ReplicaReader& reader, const Survivor& survivor, Salvag
   return absl::OkStatus();
 }
 
-ChunkSet find_outdated_chunks(const SalvageSurvey& survey) {
+ChunkSet find_outdated_chunks(const SalvageSurvey& survey, std::span<const Survivor> survivors) {
   ChunkSet chunks;
   const ChunkIndex end_chunk(get_chunk_count(survey.size_bytes));
   for (ChunkIndex chunk; chunk < end_chunk;) {
     Coverage::Run united{end_chunk, survey.tail_sequences};
-    for (const Survivor& survivor : survey.survivors) {
+    for (const Survivor& survivor : survivors) {
       const Coverage::Run run = survivor.coverage.get_run(chunk);
       united.end_chunk = std::min(united.end_chunk, run.end_chunk);
       united.sequences.add(run.sequences);
@@ -164,8 +165,22 @@ absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::Volum
   for (const Survivor& survivor : survey.survivors) {
     REMORA_RETURN_IF_ERROR(fetch_tails(reader, survivor, survey));
   }
-  survey.outdated_chunks = find_outdated_chunks(survey);
+  survey.outdated_chunks = find_outdated_chunks(survey, survey.survivors);
   return survey;
+}
+
+// A running owner trims a spare once three copies have its writes, and replaces unfinished copies.
+// So those are read only if complete copies are too few to replace each other's damaged blocks.
+void exclude_redundant_survivors(SalvageSurvey& survey) {
+  const auto is_complete = [&](const Survivor& survivor) {
+    return survivor.member.role() == proto::ROLE_FULL &&
+           find_outdated_chunks(survey, {&survivor, 1}).empty();
+  };
+  if (std::ranges::count_if(survey.survivors, is_complete) < 2) return;
+  for (const Survivor& survivor : survey.survivors) {
+    if (!is_complete(survivor)) survey.redundant_members.push_back(survivor.member);
+  }
+  std::erase_if(survey.survivors, std::not_fn(is_complete));
 }
 
 }  // namespace
@@ -240,8 +255,9 @@ ReplicaReader::Result<proto::FillResponse> read_surveyed_slice(ReplicaReader& re
 absl::StatusOr<SalvageSurvey> survey_snapshot(ReplicaReader& reader,
                                               const proto::VolumeSources& sources,
                                               const std::string& snapshot_name) {
-  REMORA_ASSIGN_OR_RETURN(const auto layers,
-                          metadata::list_layers(sources.record(), snapshot_name));
+  proto::VolumeRecord record = sources.record();
+  record.clear_missing_proof();
+  REMORA_ASSIGN_OR_RETURN(const auto layers, metadata::list_layers(record, snapshot_name));
   const proto::Ancestor& snapshot = layers[0];
   REMORA_ASSIGN_OR_RETURN(SalvageSurvey survey,
                           survey_sources(reader, sources, Sequence(snapshot.sequence())));
@@ -249,9 +265,11 @@ absl::StatusOr<SalvageSurvey> survey_snapshot(ReplicaReader& reader,
   survey.end = Sequence(snapshot.sequence());
   survey.size_bytes = snapshot.size_bytes();
   survey.ancestors.Assign(layers.begin() + 1, layers.end());
-  survey.may_lack_later_writes = false;
+  // A record that the recovery has not seen may have a later snapshot of this name.
+  survey.may_lack_later_writes = !metadata::is_data_proven(sources.record());
   survey.record.set_is_importing(false);
-  survey.outdated_chunks = find_outdated_chunks(survey);
+  survey.outdated_chunks = find_outdated_chunks(survey, survey.survivors);
+  exclude_redundant_survivors(survey);
   // A survivor reports only the chunks with current data.
   survey.data_chunks = {};
   for (const SalvageSurvey::TailRecord& record : survey.tail_records) {
@@ -291,6 +309,7 @@ absl::Status check_survey_is_current(ReplicaReader& reader, const SalvageSurvey&
     // A trim removes sequences from every chunk.
     SequenceSet trimmed_sequences = survivor.coverage.get_run(ChunkIndex()).sequences;
     trimmed_sequences.remove(current.coverage.get_run(ChunkIndex()).sequences);
+    if (survey.is_snapshot) trimmed_sequences.intersect({Sequence(1), survey.end + 1});
     if (trimmed_sequences.empty() &&
         (survey.is_snapshot || current.coverage.get_highest_sequence() <= survey.end))
       continue;

@@ -56,6 +56,8 @@ struct SalvageSurvey {
   metadata::Ancestors ancestors;  // They supply the blocks that were not written up to `end`.
   std::vector<Survivor> survivors;
   std::vector<MissingMember> missing_members;
+  std::vector<proto::Member>
+      redundant_members;                 // They answered, but a snapshot needs none of them.
   Sequence end;                          // Of the stream, as far as the survivors know it.
   bool may_lack_later_writes = false;    // A sequence above `end` may have been acknowledged.
   std::vector<TailRecord> tail_records;  // Those that belong to the stream and are readable.

@@ -17,9 +17,17 @@ absl::StatusOr<images::VerifiedExport> open_verified_export(const std::string& p
   return images::verify_export(chain);
 }
 
+absl::Status verify_imported_image(const ImageArguments& arguments, const SourceImage& image) {
+  if (image.format != "qcow2") return absl::OkStatus();
+  REMORA_RETURN_IF_ERROR(verify_modified_export(arguments, image));
+  const absl::Status status = images::read_export_header(arguments.path).status();
+  if (!absl::IsInvalidArgument(status) && !absl::IsFailedPrecondition(status))
+    REMORA_RETURN_IF_ERROR(open_verified_export(arguments.path).status());
+  return check_not_replaced(image.file);
+}
+
 absl::Status copy_to_zeroed_volume(const std::string& title, const ImageArguments& arguments,
                                    const SourceImage& image, const std::string& uri) {
-  REMORA_RETURN_IF_ERROR(check_socket_access(uri, arguments.host));
   return copy_source(title, arguments, image, {"-O", "raw"}, uri);
 }
 
@@ -56,18 +64,12 @@ absl::Status check_overwrite(const ImageArguments& arguments, const proto::Volum
 absl::StatusOr<ImportResult> import_image(PlacementClient& client,
                                           const ImageArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(const SourceImage image, inspect_source(arguments));
-  if (image.format == "qcow2") {
-    REMORA_RETURN_IF_ERROR(verify_modified_export(arguments, image));
-    const absl::Status status = images::read_export_header(arguments.path).status();
-    if (!absl::IsInvalidArgument(status) && !absl::IsFailedPrecondition(status))
-      REMORA_RETURN_IF_ERROR(open_verified_export(arguments.path).status());
-    REMORA_RETURN_IF_ERROR(check_not_replaced(image.file));
-  }
-  const auto write_volume = [&](const std::string& uri, uint64_t /*transfer_id*/) {
+  const auto write_volume = [&](const std::string& uri, uint64_t /*transfer_id*/) -> absl::Status {
+    REMORA_RETURN_IF_ERROR(verify_imported_image(arguments, image));
     return copy_to_zeroed_volume("Importing", arguments, image, uri);
   };
   REMORA_RETURN_IF_ERROR(
-      import_content(client, arguments, image.size_bytes, write_volume, image.data_bytes));
+      import_content(client, arguments, {image.size_bytes, image.data_bytes}, write_volume));
   return ImportResult{image.format, image.size_bytes};
 }
 
@@ -85,6 +87,8 @@ absl::StatusOr<ImportResult> restore_image(PlacementClient& client,
     REMORA_ASSIGN_OR_RETURN(chain, images::read_export_chain(arguments.path));
     image.format = "qcow2";
     image.size_bytes = chain.front().point.size_bytes;
+    REMORA_ASSIGN_OR_RETURN(const auto reader, images::ExportReader::open_chain(chain));
+    REMORA_ASSIGN_OR_RETURN(image.data_bytes, reader.count_allocated_bytes());
     const VolumeId exported_id = chain.front().point.volume_id;
     if (volume.ok() && exported_id != VolumeId() && exported_id != VolumeId(volume->volume_id())) {
       print_diagnostic(
@@ -101,25 +105,23 @@ absl::StatusOr<ImportResult> restore_image(PlacementClient& client,
       if (volume.ok()) REMORA_RETURN_IF_ERROR(read_whole_image(arguments, image));
       return image.data_bytes;
     }
-    REMORA_ASSIGN_OR_RETURN(source, images::verify_export(chain));
+    if (!source) {
+      REMORA_ASSIGN_OR_RETURN(source, images::verify_export(chain));
+    }
     return source->data_bytes;
   };
-  if (!volume.ok()) {
-    REMORA_ASSIGN_OR_RETURN(image.data_bytes, verify_source());
-  }
   const auto write_volume = [&](const std::string& uri, uint64_t /*transfer_id*/) -> absl::Status {
-    if (volume.ok()) {
-      REMORA_ASSIGN_OR_RETURN(NbdWriter writer, NbdWriter::open_export(uri, arguments.name));
-      REMORA_RETURN_IF_ERROR(writer.start_zeroing(0, writer.get_size_bytes()));
-      REMORA_RETURN_IF_ERROR(writer.wait_for_writes());
-    }
+    REMORA_RETURN_IF_ERROR(volume.ok() ? zero_volume(uri, arguments.name)
+                                       : verify_source().status());
     return source ? copy_export_to_zeroed_volume(arguments, *source, uri)
                   : copy_to_zeroed_volume("Restoring", arguments, image, uri);
   };
-  REMORA_RETURN_IF_ERROR(volume.ok() ? modify_content(client, arguments, *volume, image.size_bytes,
-                                                      verify_source, write_volume)
-                                     : import_content(client, arguments, image.size_bytes,
-                                                      write_volume, image.data_bytes));
+  REMORA_RETURN_IF_ERROR(volume.ok()
+                             ? modify_content(client, arguments, *volume, image.size_bytes,
+                                              verify_source, write_volume)
+                             : import_content(client, arguments,
+                                              {image.size_bytes, image.data_bytes, verify_source},
+                                              write_volume));
   return ImportResult{image.format, image.size_bytes};
 }
 

@@ -37,6 +37,19 @@ class VolumeImage final : public backup::ImageWriter {
   NbdWriter writer_;
 };
 
+class NullImage final : public backup::ImageWriter {
+ public:
+  absl::Status write_blocks(BlockIndex /*first_block*/, Bytes /*data*/) override {
+    return absl::OkStatus();
+  }
+  absl::Status zero_blocks(BlockIndex /*first_block*/, uint64_t /*block_count*/) override {
+    return absl::OkStatus();
+  }
+  absl::Status finish_image(const backup::ExportPoint& /*point*/) override {
+    return absl::OkStatus();
+  }
+};
+
 class Receiver {
  public:
   Receiver(PlacementClient& client, ImageArguments target, backup::StreamReader& stream,
@@ -44,17 +57,57 @@ class Receiver {
       : client_(client), target_(std::move(target)), stream_(stream), header_(std::move(header)) {}
 
   absl::Status receive_stream() {
-    const auto write_volume = std::bind_front(&Receiver::write_snapshot, this);
-    const uint64_t data_bytes = header_.data_block_count * kBlockBytes;
-    if (header_.base_content_id == 0)
-      return import_content(client_, target_, header_.size_bytes, write_volume, data_bytes);
+    return header_.base_content_id == 0 ? receive_full_stream() : receive_incremental_stream();
+  }
+
+ private:
+  absl::Status receive_full_stream() {
+    const auto volume = get_volume_status(client_, target_.name);
+    if (!volume.ok() && !absl::IsNotFound(volume.status())) return volume.status();
+    if (volume.ok() && volume->is_importing()) {
+      REMORA_RETURN_IF_ERROR(check_is_detached(*volume));
+      if (is_unfinished_target(*volume)) return overwrite_unfinished_target(*volume);
+      REMORA_ASSIGN_OR_RETURN(const auto record, read_record());
+      if (backup::is_stream_received(record, header_)) return finish_earlier_receive(record);
+    }
+    return import_content(client_, target_, {header_.size_bytes, get_data_bytes()},
+                          std::bind_front(&Receiver::write_snapshot, this));
+  }
+
+  // A receive that was killed before it created its snapshot leaves this. It has no usable content.
+  bool is_unfinished_target(const proto::VolumeStatus& volume) const {
+    return volume.is_importing() && volume.snapshots().empty() &&
+           volume.size_bytes() == header_.size_bytes;
+  }
+
+  absl::Status overwrite_unfinished_target(const proto::VolumeStatus& volume) {
+    const auto check_volume = [&]() -> absl::StatusOr<uint64_t> {
+      REMORA_ASSIGN_OR_RETURN(const auto attached, get_volume_status(client_, target_.name));
+      if (is_unfinished_target(attached)) return get_data_bytes();
+      return absl::AlreadyExistsError(fmt::format("volume '{}' already exists", target_.name));
+    };
+    const auto write_volume = [&](const std::string& uri, uint64_t transfer_id) -> absl::Status {
+      REMORA_RETURN_IF_ERROR(zero_volume(uri, target_.name));
+      return write_snapshot(uri, transfer_id);
+    };
+    return modify_content(client_, target_, volume, header_.size_bytes, check_volume, write_volume);
+  }
+
+  // Reads the whole stream, because its sender fails otherwise.
+  absl::Status finish_earlier_receive(const proto::VolumeRecord& record) {
+    if (record.is_importing())
+      REMORA_RETURN_IF_ERROR(roll_back_import(client_, make_snapshot_name(header_.snapshot_name)));
+    NullImage image;
+    return stream_.copy_blocks(image);
+  }
+
+  absl::Status receive_incremental_stream() {
     REMORA_ASSIGN_OR_RETURN(const auto volume, get_volume_status(client_, target_.name));
     REMORA_RETURN_IF_ERROR(check_is_detached(volume));
     REMORA_ASSIGN_OR_RETURN(const auto record, read_record());
+    if (backup::is_stream_received(record, header_)) return finish_earlier_receive(record);
     REMORA_ASSIGN_OR_RETURN(const auto base, backup::find_stream_base(record, header_));
-    proto::SnapshotName base_name;
-    base_name.set_volume(target_.name);
-    base_name.set_name(base.name());
+    const proto::SnapshotName base_name = make_snapshot_name(base.name());
     if (record.is_importing()) REMORA_RETURN_IF_ERROR(roll_back_import(client_, base_name));
     const auto check_volume = [&]() -> absl::StatusOr<uint64_t> {
       REMORA_ASSIGN_OR_RETURN(const auto attached_record, read_record());
@@ -62,10 +115,10 @@ class Receiver {
                               backup::find_stream_base(attached_record, header_));
       REMORA_RETURN_IF_ERROR(backup::check_is_unmodified(attached_record, current_base));
       REMORA_RETURN_IF_ERROR(check_snapshot_fits(attached_record.attachment().transfer_id()));
-      return data_bytes;
+      return get_data_bytes();
     };
-    absl::Status status =
-        modify_content(client_, target_, volume, header_.size_bytes, check_volume, write_volume);
+    absl::Status status = modify_content(client_, target_, volume, header_.size_bytes, check_volume,
+                                         std::bind_front(&Receiver::write_snapshot, this));
     if (needs_rollback_ && !is_interrupted() && roll_back_import(client_, base_name).ok()) {
       print_diagnostic(fmt::format("remora: volume {} has the content of snapshot {} again",
                                    target_.name, base.name()));
@@ -73,7 +126,15 @@ class Receiver {
     return status;
   }
 
- private:
+  uint64_t get_data_bytes() const { return header_.data_block_count * kBlockBytes; }
+
+  proto::SnapshotName make_snapshot_name(const std::string& name) const {
+    proto::SnapshotName snapshot;
+    snapshot.set_volume(target_.name);
+    snapshot.set_name(name);
+    return snapshot;
+  }
+
   static absl::Status check_is_detached(const proto::VolumeStatus& volume) {
     if (volume.owner().empty()) return absl::OkStatus();
     return absl::FailedPreconditionError(
@@ -92,9 +153,8 @@ class Receiver {
 
   proto::CreateSnapshotsRequest make_snapshot_request(uint64_t transfer_id) const {
     proto::CreateSnapshotsRequest request;
-    proto::SnapshotName& snapshot = *request.add_snapshots();
-    snapshot.set_volume(target_.name);
-    snapshot.set_name(header_.snapshot_name);
+    proto::SnapshotName& snapshot = *request.add_snapshots() =
+        make_snapshot_name(header_.snapshot_name);
     snapshot.set_content_id(header_.content_id);
     snapshot.set_transfer_id(transfer_id);
     return request;
@@ -135,7 +195,8 @@ class Receiver {
 absl::Status send_stream(PlacementClient& client, const proto::SnapshotName& snapshot,
                          const std::string& base_name, backup::StreamWriter& stream) {
   const std::string& name = snapshot.name();
-  REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
+  REMORA_ASSIGN_OR_RETURN(const auto access,
+                          ClusterAccess::create(client, proto::VolumeSourcesRequest::COMMAND_SEND));
   REMORA_ASSIGN_OR_RETURN(const auto sources, access->find_sources(snapshot.volume(), VolumeId()));
   REMORA_ASSIGN_OR_RETURN(auto plan, backup::plan_send(sources.record(), name, base_name));
   REMORA_ASSIGN_OR_RETURN(auto layers, metadata::list_layers(sources.record(), name));

@@ -1,5 +1,6 @@
 #include "transfer/volume_export.h"
 
+#include "backup/clone_image_writer.h"
 #include "client/cluster_access.h"
 #include "images/export_checksum.h"
 #include "images/qcow2_writer.h"
@@ -130,12 +131,18 @@ absl::StatusOr<backup::ExportTarget> create_image(VolumeExport& entry) {
   if (!entry.base_chain.empty()) {
     REMORA_ASSIGN_OR_RETURN(entry.base, images::verify_export(entry.base_chain));
   }
-  if (entry.snapshot && entry.base_chain.empty()) {
-    REMORA_RETURN_IF_ERROR(entry.snapshot->read_blocks(
-        entry.snapshot->get_all_blocks(), [&](BlockIndex first_block, Bytes data) {
-          entry.snapshot_bytes += data.size();
-          return entry.writer->write_blocks(first_block, data);
-        }));
+  const auto write_blocks = [&](BlockIndex first_block, Bytes data) {
+    entry.snapshot_bytes += data.size();
+    return entry.writer->write_blocks(first_block, data);
+  };
+  if (!entry.snapshot_name.empty()) {
+    REMORA_RETURN_IF_ERROR(
+        entry.snapshot->read_blocks(entry.snapshot->get_all_blocks(), write_blocks));
+  } else if (entry.snapshot && entry.base_chain.empty()) {
+    REMORA_ASSIGN_OR_RETURN(BlockSet damaged_blocks,
+                            entry.snapshot->read_intact_blocks(write_blocks));
+    entry.writer = std::make_unique<backup::CloneImageWriter>(
+        std::move(entry.writer), std::move(damaged_blocks), entry.volume.parent());
   }
   return backup::ExportTarget{
       .volume_name = entry.image.name,
@@ -208,7 +215,9 @@ ExportResults run_export_job(PlacementClient& client, const fs::path& cluster_di
 absl::StatusOr<std::vector<ExportedImage>> export_images(
     PlacementClient& client, const fs::path& cluster_directory,
     const std::vector<ImageArguments>& requests, const std::vector<std::string>& base_paths) {
-  REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
+  REMORA_ASSIGN_OR_RETURN(
+      const auto access,
+      ClusterAccess::create(client, proto::VolumeSourcesRequest::COMMAND_EXPORT));
   std::vector<VolumeExport> exports;
   for (const ImageArguments& image : requests)
     REMORA_RETURN_IF_ERROR(add_volume(client, image, exports));

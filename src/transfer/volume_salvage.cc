@@ -19,6 +19,7 @@ using recovery::ChunkMerger;
 
 // Generous, because hosts give copy traffic a lower priority than guests.
 constexpr Duration kCallTimeout = 30s;
+constexpr int kMaxSurveyCount = 3;
 
 class HostReplicaReader final : public recovery::ReplicaReader {
  public:
@@ -73,12 +74,12 @@ class Salvage {
 
   absl::Status copy_chunks(ChunkMerger::RangeWriter write_range) {
     ProgressBar bar("Salvaging");
+    salvaged_bytes_ = 0;
     const auto write_and_count = [&](uint64_t offset_bytes, std::string_view data) {
       salvaged_bytes_ += data.size();
       return write_range(offset_bytes, data);
     };
-    ChunkBitmap chunks = survey_.data_chunks;
-    if (parent_) REMORA_RETURN_IF_ERROR(add_inherited_chunks(chunks));
+    REMORA_ASSIGN_OR_RETURN(const ChunkBitmap chunks, list_data_chunks());
     const auto chunk_count = static_cast<double>(chunks.get_count());
     double copied_count = 0;
     const auto write_inherited_blocks = [&](BlockIndex block, Bytes data) {
@@ -96,6 +97,12 @@ class Salvage {
     return check_survey_is_current(reader_, survey_);
   }
 
+  absl::StatusOr<uint64_t> count_data_bytes() {
+    REMORA_RETURN_IF_ERROR(
+        copy_chunks([](uint64_t, std::string_view) { return absl::OkStatus(); }));
+    return salvaged_bytes_;
+  }
+
   absl::Status copy_to_volume(PlacementClient& client, const SalvageArguments& arguments) {
     const auto write_volume = [&](const std::string& uri,
                                   uint64_t /*transfer_id*/) -> absl::Status {
@@ -104,8 +111,13 @@ class Salvage {
       REMORA_RETURN_IF_ERROR(copy_chunks(std::bind_front(&NbdWriter::start_write, &*writer)));
       return writer->wait_for_writes();
     };
-    return import_content(client, {.name = arguments.target_name, .host = arguments.host},
-                          survey_.size_bytes, write_volume);
+    REMORA_ASSIGN_OR_RETURN(const ChunkBitmap chunks, list_data_chunks());
+    const ImportedContent content{.size_bytes = survey_.size_bytes,
+                                  .max_data_bytes = chunks.get_count() * kChunkBytes,
+                                  .count_data_bytes = [this] { return count_data_bytes(); },
+                                  .is_salvage = true};
+    return import_content(client, {.name = arguments.target_name, .host = arguments.host}, content,
+                          write_volume);
   }
 
   absl::Status copy_to_file(const std::string& path) {
@@ -126,13 +138,15 @@ class Salvage {
 
  private:
   // An ancestor may be deleted after a flatten that the survivors have missed.
-  absl::Status add_inherited_chunks(ChunkBitmap& chunks) {
-    absl::Status status = parent_->add_data_chunks(chunks);
+  absl::StatusOr<ChunkBitmap> list_data_chunks() {
+    ChunkBitmap chunks = survey_.data_chunks;
+    absl::Status status = parent_ ? parent_->add_data_chunks(chunks) : absl::OkStatus();
+    if (status.ok()) return chunks;
     if (!absl::IsNotFound(status)) return status;
     parent_.reset();
     survey_.outdated_chunks.add(ChunkIndex(),
                                 ChunkIndex(get_chunk_count(survey_.ancestors[0].size_bytes())));
-    return absl::OkStatus();
+    return chunks;
   }
 
   recovery::ReplicaReader& reader_;
@@ -142,14 +156,11 @@ class Salvage {
   uint64_t salvaged_bytes_ = 0;
 };
 
-absl::StatusOr<proto::VolumeSources> find_sources(PlacementClient& client,
+absl::StatusOr<proto::VolumeSources> find_sources(PlacementClient& client, ClusterAccess& access,
                                                   const SalvageArguments& arguments) {
   // No owner changes a snapshot or a replica with lost writes, so the volume may be served.
-  if (arguments.reads_lost_writes || !arguments.snapshot_name.empty()) {
-    proto::VolumeSourcesRequest request;
-    request.set_name(arguments.name);
-    return client.call_idempotent(rpc::kFindVolumeSources, request);
-  }
+  if (arguments.reads_lost_writes || !arguments.snapshot_name.empty())
+    return access.find_sources(arguments.name, VolumeId());
   proto::NamedVolumeRequest request;
   request.set_name(arguments.name);
   return client.call_idempotent(rpc::kFindSalvageSources, request);
@@ -163,20 +174,48 @@ absl::StatusOr<recovery::SalvageSurvey> run_survey(recovery::ReplicaReader& read
   return survey_snapshot(reader, sources, arguments.snapshot_name);
 }
 
+// True if no owner, import or resize lies between the two records.
+bool have_same_content(const proto::VolumeRecord& first, const proto::VolumeRecord& second) {
+  const auto get_state = [](const proto::VolumeRecord& record) {
+    return std::tuple(record.id(), record.opened_epoch(), record.size_bytes(),
+                      record.is_importing());
+  };
+  return get_state(first) == get_state(second);
+}
+
+// A survey describes its record only if that is still current afterwards. `reader` uses the hosts
+// of `sources`, which this replaces.
+absl::StatusOr<recovery::SalvageSurvey> run_current_survey(PlacementClient& client,
+                                                           ClusterAccess& access,
+                                                           recovery::ReplicaReader& reader,
+                                                           proto::VolumeSources& sources,
+                                                           const SalvageArguments& arguments) {
+  for (int count = 0; count < kMaxSurveyCount; ++count) {
+    REMORA_ASSIGN_OR_RETURN(auto survey, run_survey(reader, sources, arguments));
+    if (arguments.reads_lost_writes || survey.is_snapshot) return survey;
+    REMORA_ASSIGN_OR_RETURN(auto current, find_sources(client, access, arguments));
+    if (have_same_content(sources.record(), current.record())) return survey;
+    sources = std::move(current);
+  }
+  return absl::AbortedError(
+      fmt::format("the record of volume '{}' keeps changing; repeat the command", arguments.name));
+}
+
 }  // namespace
 
 absl::StatusOr<SalvageResult> run_salvage(PlacementClient& client,
                                           const SalvageArguments& arguments) {
-  REMORA_ASSIGN_OR_RETURN(const auto sources, find_sources(client, arguments));
-
-  REMORA_ASSIGN_OR_RETURN(const auto access, ClusterAccess::create(client));
+  REMORA_ASSIGN_OR_RETURN(
+      const auto access,
+      ClusterAccess::create(client, proto::VolumeSourcesRequest::COMMAND_SALVAGE));
+  REMORA_ASSIGN_OR_RETURN(auto sources, find_sources(client, *access, arguments));
   HostReplicaReader reader(access->get_loop(), access->get_network(), sources);
-  REMORA_ASSIGN_OR_RETURN(const auto survey, run_survey(reader, sources, arguments));
+  REMORA_ASSIGN_OR_RETURN(const auto survey,
+                          run_current_survey(client, *access, reader, sources, arguments));
 
   Salvage salvage(*access, reader, survey);
   if (arguments.is_dry_run) {
-    REMORA_RETURN_IF_ERROR(
-        salvage.copy_chunks([](uint64_t, std::string_view) { return absl::OkStatus(); }));
+    REMORA_RETURN_IF_ERROR(salvage.count_data_bytes().status());
   } else if (arguments.target_name.empty()) {
     REMORA_RETURN_IF_ERROR(salvage.copy_to_file(arguments.output_path));
   } else {

@@ -49,6 +49,8 @@ absl::Status detach_transfer(PlacementClient& client, const std::string& name, u
 absl::Status fill_volume(PlacementClient& client, const ImageArguments& arguments,
                          const Transfer& transfer, ContentWriter write_volume) {
   REMORA_ASSIGN_OR_RETURN(const std::string uri, attach_for_transfer(client, arguments, transfer));
+  // A command on the wrong machine must fail before it reads its source or changes the volume.
+  REMORA_RETURN_IF_ERROR(check_socket_access(uri, arguments.host));
   REMORA_RETURN_IF_ERROR(write_volume(uri, transfer.id));
   proto::VolumeUpdate update;
   update.set_name(arguments.name);
@@ -56,6 +58,23 @@ absl::Status fill_volume(PlacementClient& client, const ImageArguments& argument
   update.set_restore_transfer_id(transfer.id);
   update.set_finishes_import(true);
   return client.call_idempotent(rpc::kFinishImport, update).status();
+}
+
+absl::StatusOr<proto::VolumeStatus> create_target(PlacementClient& client,
+                                                  const ImageArguments& arguments,
+                                                  const ImportedContent& content) {
+  proto::CreateVolumeRequest request;
+  request.set_name(arguments.name);
+  request.set_size_bytes(content.size_bytes);
+  request.set_host(arguments.host);
+  request.set_is_importing(true);
+  request.set_data_bytes(content.max_data_bytes);
+  request.set_is_salvage(content.is_salvage);
+  auto volume = client.call_once(rpc::kCreateVolume, request);
+  if (!absl::IsResourceExhausted(volume.status()) || !content.count_data_bytes) return volume;
+  REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, content.count_data_bytes());
+  request.set_data_bytes(data_bytes);
+  return client.call_once(rpc::kCreateVolume, request);
 }
 
 absl::Status discard_volume(PlacementClient& client, const std::string& name,
@@ -144,15 +163,9 @@ absl::Status check_detach_quorum(PlacementClient& client, const proto::VolumeSta
 }
 
 absl::Status import_content(PlacementClient& client, const ImageArguments& arguments,
-                            uint64_t size_bytes, ContentWriter write_volume, uint64_t data_bytes) {
+                            const ImportedContent& content, ContentWriter write_volume) {
   defer_termination_signals();
-  proto::CreateVolumeRequest request;
-  request.set_name(arguments.name);
-  request.set_size_bytes(size_bytes);
-  request.set_host(arguments.host);
-  request.set_is_importing(true);
-  request.set_data_bytes(data_bytes);
-  REMORA_ASSIGN_OR_RETURN(const auto volume, client.call_once(rpc::kCreateVolume, request));
+  REMORA_ASSIGN_OR_RETURN(const auto volume, create_target(client, arguments, content));
 
   const Transfer transfer = make_transfer(volume);
   absl::Status status = fill_volume(client, arguments, transfer, write_volume);
@@ -174,12 +187,9 @@ absl::Status modify_content(PlacementClient& client, const ImageArguments& argum
   defer_termination_signals();
   const Transfer transfer = make_transfer(volume);
   bool is_modified = false;
-  absl::Status status =
-      fill_volume(client, arguments, transfer, [&](const std::string& uri, uint64_t transfer_id) {
-        // A command on the wrong machine must fail before it changes the volume.
-        if (const auto writer = NbdWriter::open_export(uri, arguments.name); !writer.ok()) {
-          return describe_connection_failure(writer.status(), arguments.host);
-        }
+  absl::Status status = fill_volume(
+      client, arguments, transfer,
+      [&](const std::string& uri, uint64_t transfer_id) -> absl::Status {
         REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, verify_source());
         proto::VolumeUpdate update;
         update.set_data_bytes(data_bytes);
@@ -197,6 +207,12 @@ absl::Status modify_content(PlacementClient& client, const ImageArguments& argum
         fmt::format("remora: volume {} is incomplete; repeat the command", arguments.name));
   }
   return status;
+}
+
+absl::Status zero_volume(const std::string& uri, const std::string& name) {
+  REMORA_ASSIGN_OR_RETURN(NbdWriter writer, NbdWriter::open_export(uri, name));
+  REMORA_RETURN_IF_ERROR(writer.start_zeroing(0, writer.get_size_bytes()));
+  return writer.wait_for_writes();
 }
 
 absl::StatusOr<proto::VolumeStatus> get_volume_status(PlacementClient& client,

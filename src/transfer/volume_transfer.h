@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <string>
 
 #include "client/placement_client.h"
@@ -14,6 +15,15 @@ namespace remora {
 using ContentWriter =
     absl::FunctionRef<absl::Status(const std::string& nbd_uri, uint64_t transfer_id)>;
 
+struct ImportedContent {
+  uint64_t size_bytes = 0;
+  uint64_t max_data_bytes = 0;  // Zero if unknown.
+  // If set, returns the exact bytes of data. That reads the source, so it runs only if
+  // `max_data_bytes` is refused.
+  std::function<absl::StatusOr<uint64_t>()> count_data_bytes{};
+  bool is_salvage = false;
+};
+
 // Adds advice to a failure to connect to an NBD socket of `host`.
 absl::Status describe_connection_failure(const absl::Status& status, const std::string& host);
 // Fails with that advice if the socket of `uri` refuses a connection.
@@ -23,8 +33,7 @@ absl::Status check_detach_quorum(PlacementClient& client, const proto::VolumeSta
 // Creates volume `arguments.name`, and attaches it to `arguments.host` while `write_volume` runs.
 // Deletes it if that fails.
 absl::Status import_content(PlacementClient& client, const ImageArguments& arguments,
-                            uint64_t size_bytes, ContentWriter write_volume,
-                            uint64_t data_bytes = 0);
+                            const ImportedContent& content, ContentWriter write_volume);
 
 // The same for the existing, detached `volume`, which grows to `size_bytes`. A failure of
 // `write_volume` leaves it importing. `verify_source` runs while it is attached but unchanged, so
@@ -34,6 +43,7 @@ absl::Status modify_content(PlacementClient& client, const ImageArguments& argum
                             const proto::VolumeStatus& volume, uint64_t size_bytes,
                             absl::FunctionRef<absl::StatusOr<uint64_t>()> verify_source,
                             ContentWriter write_volume);
+absl::Status zero_volume(const std::string& uri, const std::string& name);
 absl::StatusOr<proto::VolumeStatus> get_volume_status(PlacementClient& client,
                                                       const std::string& name);
 

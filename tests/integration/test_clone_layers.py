@@ -6,6 +6,9 @@ from tests.integration.test_backup import assert_image_equals
 from tests.integration.test_clones import SIZE_BYTES, attach_clone, create_image, modify_content
 from tests.integration.test_partial_recovery import recover_metadata, replace_etcd
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
+from tests.support.cluster import MIB, CommandError
+from tests.support.disk_faults import corrupt_stored_data
+from tests.support.guest import BLOCK_BYTES, create_filled_guest
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -47,3 +50,46 @@ def test_clone_is_exported_after_a_recovery_has_renamed_its_parent(cluster, tmp_
     assert recover_metadata(cluster, started_hosts=parent_hosts)["renamed_volumes"]
     guest.volume.run("export", f"{tmp_path}/vm.raw")
     assert_image_equals(tmp_path / "vm.raw", guest.expected)
+
+
+@pytest.mark.cluster(nodes=3)
+def test_export_needs_no_damaged_block_of_the_parent_that_the_clone_has_replaced(cluster, tmp_path):
+    image = create_filled_guest(cluster, SIZE_BYTES, "image")
+    cluster.run("snapshot create image@v1")
+    image.volume.run("detach")
+    guest = attach_clone(cluster, "image@v1", image.expected)
+    for host in cluster.get_host_names():
+        for offset in (0, MIB):
+            corrupt_stored_data(cluster, host, image.expected[offset:offset + BLOCK_BYTES])
+    guest.write(0)
+    with pytest.raises(CommandError, match="block 256 of snapshot 'image@v1' has no intact copy"):
+        guest.volume.run("export", f"{tmp_path}/vm.raw")
+    guest.trim(MIB, BLOCK_BYTES)
+    guest.volume.run("export", f"{tmp_path}/vm.raw")
+    assert_image_equals(tmp_path / "vm.raw", guest.expected)
+
+
+@pytest.mark.cluster(nodes=6)
+def test_snapshot_and_clone_of_an_unproven_volume_are_salvaged(cluster, tmp_path):
+    image = create_filled_guest(cluster, SIZE_BYTES, "image")
+    image.volume.wait_until_converged()
+    cluster.run("snapshot create image@v1")
+    content = bytes(image.expected)
+    image.write()
+    survivor = image.volume.get_remote_hosts()[0]
+    guest = attach_clone(cluster, "image@v1", content, host=survivor)
+    guest.write(MIB)
+    guest.volume.run("detach")
+    lost_hosts = sorted(set(cluster.get_host_names()) - {survivor})
+    cluster.kill(*lost_hosts)
+    replace_etcd(cluster)
+    report = recover_metadata(cluster, lost_hosts)
+    assert "image" in [volume["name"] for volume in report["unproven_volumes"]]
+
+    for volume, option, expected in ((image.volume, "--snapshot v1", content),
+                                     (guest.volume, "", guest.expected)):
+        path = tmp_path / f"{volume.name}.raw"
+        report = run_incomplete_salvage(volume, f"{option} --output {path}")
+        assert report["may_lack_later_writes"]
+        assert report["outdated_ranges"] == report["unreadable_ranges"] == []
+        assert_image_equals(path, expected)

@@ -6,7 +6,7 @@ import pytest
 from tests.integration.test_backup import start_command
 from tests.support.cluster import BUILD_DIRECTORY, CHUNK_BYTES, GIB, MIB, CommandError
 from tests.support.disk_faults import corrupt_stored_data
-from tests.support.guest import BLOCK_BYTES, connect_nbd, create_filled_guest
+from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest, run_load
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -217,3 +217,38 @@ def test_salvage_of_an_unfinished_restore_is_incomplete(cluster, tmp_path):
         assert (report["is_importing"], report["is_complete"]) == (True, False)
     content = connect_volume(cluster, "new", "host1").pread(32 * MIB, 0)
     assert content == (tmp_path / "db.raw").read_bytes()
+
+
+def test_snapshot_is_salvaged_while_its_volume_is_written(cluster, tmp_path):
+    volume = Volume(cluster, "db", 32 * MIB)
+    with run_load(volume.attach("host0")):
+        for index in range(8):
+            cluster.run(f"snapshot create db@s{index}")
+            report = volume.run("salvage", f"--snapshot s{index} --output {tmp_path}/salvaged.raw")
+            assert len(list_hosts(report, is_missing=False)) == 5
+            cluster.run(f"volume export db@s{index} {tmp_path}/exported.raw")
+            is_equal = len({path.read_bytes() for path in tmp_path.iterdir()}) == 1
+            assert is_equal
+            for path in tmp_path.iterdir():
+                path.unlink()
+
+
+@pytest.mark.cluster(nodes=3, capacity="250MiB", max_overcommit=1)
+def test_salvage_to_a_volume_is_refused_only_if_its_data_does_not_fit(cluster):
+    """The cluster holds 200 MiB. At first, the volume's data is a small part of its chunks."""
+    guest = Guest(Volume(cluster, "db", 192 * MIB))
+    guest.write(0, 64 * MIB)
+    for offset in range(64 * MIB, 192 * MIB, CHUNK_BYTES):
+        guest.write(offset)
+    guest.volume.run("detach")
+    wait_until(lambda: cluster.get_host("host1")["live_bytes"] >= 64 * MIB, description="a report")
+    assert guest.volume.run("salvage", "--to new --host host1")["is_complete"]
+    cluster.run("volume delete new")
+
+    guest.connect(guest.volume.attach("host0"))
+    guest.write(0, 140 * MIB)
+    guest.volume.run("detach")
+    wait_until(lambda: cluster.get_host("host1")["live_bytes"] >= 140 * MIB, description="a report")
+    with pytest.raises(CommandError, match="141 MiB of allocated data"):
+        guest.volume.run("salvage", "--to new --host host1")
+    assert [entry["name"] for entry in cluster.run("volume list")["volumes"]] == ["db"]

@@ -1,8 +1,10 @@
 """`remora snapshot send` and `receive`."""
 
+import json
 import os
 import re
 import shutil
+import signal
 import socket
 import struct
 import subprocess
@@ -10,6 +12,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.integration.test_backup import start_command
+from tests.integration.test_events import list_events, wait_for_events
 from tests.integration.test_snapshots import check_snapshots, create_history
 from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError, run_cluster
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest
@@ -218,6 +222,120 @@ def test_killed_receive_is_undone_by_the_next(cluster):
     assert is_equal
 
 
+def kill_receive_before_end_frame(cluster, stream):
+    """`stream` exceeds the pipe's buffer, so the volume is importing when the write returns."""
+    with subprocess.Popen(make_command(cluster, "receive copy --host host1"),
+                          stdin=subprocess.PIPE) as process:
+        process.stdin.write(stream[:-28])
+        process.stdin.flush()
+        process.kill()
+    cluster.run("volume detach copy")
+
+
+def create_two_streams(cluster):
+    guest = create_filled_guest(cluster, 8 * MIB)
+    cluster.run("snapshot create db@s0")
+    guest.write(0, 4 * MIB)
+    cluster.run("snapshot create db@s1")
+    return guest, send_snapshot(cluster, "db@s0"), send_snapshot(cluster, "db@s1 --since s0")
+
+
+def test_killed_full_receive_is_replaced_by_the_next(cluster):
+    """The second stream has no frame for the blocks that the first has written."""
+    guest, full_stream, _ = create_two_streams(cluster)
+    kill_receive_before_end_frame(cluster, full_stream)
+    sparse_guest = Guest(Volume(cluster, "sparse", 8 * MIB))
+    sparse_guest.write(MIB)
+    cluster.run("snapshot create sparse@s0")
+    receive_snapshot(cluster, send_snapshot(cluster, "sparse@s0"))
+    is_equal = read_volume(cluster, "copy") == sparse_guest.expected
+    assert is_equal
+
+
+@pytest.mark.parametrize("is_importing", [False, True])
+def test_receive_that_has_created_its_snapshot_can_be_repeated(cluster, is_importing):
+    """A killed later stream leaves the record that a kill just after the creation does."""
+    guest, *streams = create_two_streams(cluster)
+    expected = bytes(guest.expected)
+    for stream in streams:
+        receive_snapshot(cluster, stream)
+    guest.write(0, 4 * MIB)
+    cluster.run("snapshot create db@s2")
+    later_stream = send_snapshot(cluster, "db@s2 --since s1")
+    if is_importing:
+        kill_receive_before_end_frame(cluster, later_stream)
+        with pytest.raises(CommandError, match="repeat it") as failure:
+            cluster.run("volume attach copy --host host0")
+        assert "delete" not in str(failure.value)
+    receive_snapshot(cluster, streams[1])
+    is_equal = read_volume(cluster, "copy") == expected
+    assert is_equal
+    receive_snapshot(cluster, later_stream)
+    with pytest.raises(CommandError, match="already exists"):
+        receive_snapshot(cluster, streams[1])
+
+
+def test_salvage_reports_a_receive_that_starts_before_its_survey(cluster):
+    _, full_stream, stream = create_two_streams(cluster)
+    receive_snapshot(cluster, full_stream)
+    first_host = cluster.run("volume show copy")["members"][0]["host"]
+    cluster.pause(first_host)
+    with start_command(cluster, "volume salvage copy --dry-run") as salvage:
+        wait_until(lambda: [event["outcome"] for event in list_events(
+            cluster, "--action 'volume salvage'")] == ["succeeded"], description="the first record")
+        salvage.send_signal(signal.SIGSTOP)
+        cluster.resume(first_host)
+        wait_until(lambda: cluster.get_host(first_host)["is_up"], description="the resumed host")
+        kill_receive_before_end_frame(cluster, stream)
+        salvage.send_signal(signal.SIGCONT)
+        report = json.loads(salvage.communicate(timeout=TIMEOUT_S)[0])
+    assert (report.get("is_importing"), report.get("is_complete")) == (True, False), report
+
+
+def test_events_name_the_command_that_reads_a_snapshot_and_the_parent_of_a_clone(cluster):
+    create_filled_guest(cluster, MIB)
+    cluster.run("snapshot create db@s0")
+    send_snapshot(cluster, "db@s0")
+    cluster.run("volume salvage db --snapshot s0 --dry-run")
+    cluster.run("volume clone db@s0 vm --iops 500")
+    [event] = wait_for_events(cluster, "--action 'volume clone'", 1)
+    assert event["detail"] == 'limits.iops=500 parent.volume="db" parent.name="s0"'
+    for action in ("snapshot send", "volume salvage"):
+        [event] = wait_for_events(cluster, f"--action '{action}'", 1)
+        assert (event["volume"], event["detail"]) == ("db", None)
+    assert not list_events(cluster, "--action 'volume export'")
+
+
+@pytest.mark.cluster(nodes=3)
+def test_send_times_out_without_hosts_and_placement(cluster):
+    create_filled_guest(cluster, 32 * MIB)
+    cluster.run("snapshot create db@s0")
+    with subprocess.Popen(make_command(cluster, "send db@s0"), stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE) as process:
+        try:
+            process.stdout.read(1)
+            cluster.kill("placement", *cluster.get_host_names())
+            error = process.communicate(timeout=60 + TIMEOUT_S)[1].decode()
+        finally:
+            process.kill()
+    assert process.returncode == 1 and "for 60 s: cannot reach the placement service" in error
+
+
+@pytest.mark.cluster(nodes=6, capacity="256MiB")
+def test_incremental_that_fits_only_without_its_base_is_refused(cluster):
+    with run_cluster("--nodes 3") as other:
+        guest = create_filled_guest(other, 140 * MIB)
+        other.run("snapshot create db@s0")
+        guest.fill()
+        other.run("snapshot create db@s1")
+        receive_snapshot(cluster, send_snapshot(other, "db@s0"))
+        stream = send_snapshot(other, "db@s1 --since s0")
+    wait_until(lambda: cluster.run("host list")["hosts"],
+               lambda hosts: sum(host["live_bytes"] >= 140 * MIB for host in hosts) >= 3, "reports")
+    assert_refused_after_header(cluster, stream, "140 MiB of allocated data, for which beside")
+    assert not cluster.run("volume show copy")["is_importing"]
+
+
 def test_wrong_base_and_modified_target_are_refused(cluster):
     _, contents = create_history(cluster)
     full_stream = send_snapshot(cluster, "db@s0")
@@ -299,3 +417,29 @@ def test_documented_scripts_keep_two_chains_and_restore_the_last(cluster, remote
     run_script(restore_script)
     is_equal = read_volume(cluster, "data-restored") == guest.expected
     assert is_equal
+
+
+@pytest.mark.cluster(nodes=3, capacity="250MiB", max_overcommit=1)
+@pytest.mark.parametrize("remote_environment", ["directory"], indirect=True)
+def test_documented_scripts_need_space_for_only_two_snapshots(cluster, remote_environment):
+    """The cluster holds 200 MiB. The third run's upload fails."""
+    backup_script, restore_script = re.findall(r"```bash\n(.*?)```", DOCUMENT_PATH.read_text(),
+                                               re.DOTALL)
+
+    def run_script(script):
+        environment = remote_environment | {"REMORA_CLUSTER": str(cluster.directory)}
+        return subprocess.run(["bash", "-c", script], env=environment, timeout=TIMEOUT_S).returncode
+
+    guest = Guest(Volume(cluster, "data", 60 * MIB))
+    for day in range(1, 6):
+        guest.write(day * MIB)
+        script = re.sub(r"(?m)^name=.*", f"name=nightly-{day}", backup_script)
+        if day == 3:
+            script = script.replace("rclone rcat", "false")
+        assert (run_script(script) == 0) == (day != 3)
+    guest.volume.run("detach")
+    guest.volume.run("delete")
+    assert run_script(restore_script) == 0
+    uri = cluster.run("volume attach data-restored --host host0")["nbd_uri"]
+    guest.connect(uri)
+    guest.check_content()

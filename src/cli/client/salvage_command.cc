@@ -23,6 +23,7 @@ void describe_members(const recovery::SalvageSurvey& survey, Output& output) {
     rows.push_back({member.host(), role, cause.empty() ? "read" : "missing (" + cause + ")"});
   };
   for (const auto& survivor : survey.survivors) add_member(survivor.member, "");
+  for (const proto::Member& member : survey.redundant_members) add_member(member, "");
   for (const auto& [member, cause] : survey.missing_members) add_member(member, cause);
   output.text += format_table(rows);
 }
@@ -67,6 +68,8 @@ Output describe_result(const SalvageArguments& arguments, const SalvageResult& r
       survey.is_snapshot             ? "It ends snapshot " + arguments.snapshot_name + "."
       : survey.may_lack_later_writes ? "Later writes may have been acknowledged, and are missing."
                                      : "No later write was acknowledged.");
+  if (survey.is_snapshot && survey.may_lack_later_writes)
+    output.text += "The volume is unproven, so a later snapshot may have replaced this one.\n";
   describe_ranges(survey, "outdated_ranges", "May be outdated", get_blocks(survey.outdated_chunks),
                   output);
   describe_ranges(survey, "unreadable_ranges", "Unreadable", result.unreadable_blocks, output);

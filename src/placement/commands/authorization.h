@@ -78,6 +78,11 @@ void authorize_return_to_source(Context context, const HypervisorPolicy& policy,
 template <class Request>
 void authorize_command(Context context, const PeerIdentity& caller, const rpc::RawMethod& method,
                        Request request, std::type_identity_t<ResultCallback<Request>> done) {
+  if constexpr (std::is_same_v<Request, proto::CreateVolumeRequest>) {
+    if (request.is_salvage() && caller.role != PeerRole::kAdministrator)
+      return done(
+          absl::PermissionDeniedError("a salvage to a volume needs the role administrator"));
+  }
   if (caller.role != PeerRole::kHypervisor || method.roles == rpc::kReaders) {
     return done(std::move(request));
   }

@@ -145,8 +145,10 @@ void VolumeCommands::execute_creation(const proto::CreateVolumeRequest& request,
                                       const std::vector<Addition>& members,
                                       std::set<VolumeId> attempted_ids, StatusReply done) {
   const proto::VolumeRecord record = make_record(context_, request, members);
+  // A salvage replaces a volume that must not be deleted first, and follows a loss of capacity.
+  auto hold =
+      request.is_salvage() ? OvercommitLimit::Hold() : context_.overcommit.reserve_growth(record);
   // After an unknown outcome, the catalog may already count an earlier attempt.
-  auto hold = context_.overcommit.reserve_growth(record);
   if (!hold.ok() && attempted_ids.empty()) return done(hold.status());
   attempted_ids.emplace(record.id());
   context_.hosts.count_members(record, 1);  // So that concurrent creations choose other hosts.
@@ -352,9 +354,12 @@ void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
 
 void VolumeCommands::find_volume_sources(const proto::VolumeSourcesRequest& request,
                                          ResultCallback<proto::VolumeSources> done) {
-  auto reply_if_proven = [](const proto::VolumeSources& sources, auto done) {
+  // A request by id reads a known snapshot, whose content no later record can change.
+  const bool accepts_unproven =
+      request.volume_id() != 0 || request.command() == proto::VolumeSourcesRequest::COMMAND_SALVAGE;
+  auto reply_if_proven = [accepts_unproven](const proto::VolumeSources& sources, auto done) {
     const absl::Status status = metadata::check_record_is_proven(sources.record());
-    status.ok() ? done(sources) : done(status);
+    status.ok() || accepts_unproven ? done(sources) : done(status);
   };
   const VersionedVolume* volume = context_.catalog.find_volume(VolumeId(request.volume_id()));
   placement::find_volume_sources(context_, volume ? volume->record.name() : request.name(),

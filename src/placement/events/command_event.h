@@ -13,7 +13,7 @@ namespace remora::placement {
 class CommandEvent {
  public:
   // The fields `name` and `host` of `request` become the event's volume and host, and its other
-  // fields that are set, except for messages and bytes, become the detail.
+  // fields that are set, except for internal ids and a VM, become the detail.
   CommandEvent(metadata::EventRecorder& recorder, std::string actor, std::string command,
                const google::protobuf::Message& request);
 

@@ -85,19 +85,30 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
 absl::Status check_restore_fits(const HostTable& hosts, const proto::VolumeRecord& record,
                                 uint64_t data_bytes) {
   if (data_bytes == 0) return absl::OkStatus();
+  std::map<StoreId, uint64_t> replica_bytes;
+  uint64_t kept_bytes = 0;  // Each copy also needs the data of the snapshots.
+  for (const proto::Member& member : record.members()) {
+    const uint64_t bytes =
+        hosts.get_host(member.host()).get_replica_bytes(ReplicaId(member.replica_id()));
+    replica_bytes[StoreId(member.store_id())] += bytes;
+    if (!record.snapshots().empty()) kept_bytes = std::max(kept_bytes, bytes);
+  }
   DomainSet domains;
   for (const auto& [name, host] : hosts.get_hosts()) {
     for (const StoreView& store : host.stores) {
-      uint64_t kept_bytes = store.live_bytes;
-      for (const proto::Member& member : record.members()) {
-        if (StoreId(member.store_id()) != store.id || !record.snapshots().empty()) continue;
-        kept_bytes -= std::min(kept_bytes, host.get_replica_bytes(ReplicaId(member.replica_id())));
-      }
-      if (!store.is_failed && kept_bytes + data_bytes <= store.copy_limit_bytes)
+      const auto replica = replica_bytes.find(store.id);
+      const uint64_t own_bytes = replica == replica_bytes.end() ? 0 : replica->second;
+      const uint64_t other_bytes = store.live_bytes - std::min(store.live_bytes, own_bytes);
+      if (!store.is_failed && other_bytes + kept_bytes + data_bytes <= store.copy_limit_bytes)
         domains.insert(host.domain);
     }
   }
-  return std::ssize(domains) >= kCopyCount ? absl::OkStatus() : make_third_copy_error(data_bytes);
+  if (std::ssize(domains) >= kCopyCount) return absl::OkStatus();
+  if (kept_bytes == 0) return make_third_copy_error(data_bytes);
+  return make_space_error(
+      data_bytes, fmt::format("beside the {} MiB of volume '{}' and its snapshots no store in a "
+                              "third domain",
+                              divide_rounding_up(kept_bytes, kMiB), record.name()));
 }
 
 }  // namespace remora::placement
