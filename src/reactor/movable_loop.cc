@@ -53,18 +53,20 @@ void MovableLoop::defer(Callback<void()> callback) {
   reactor_->deferred_.push_back({std::move(callback), &account_});
 }
 
-void MovableLoop::post(Callback<void()> callback) {
+void MovableLoop::post(Callback<void()> callback) { post_from(nullptr, std::move(callback)); }
+
+void MovableLoop::post_from(Reactor* caller, Callback<void()> callback) {
   const std::scoped_lock lock(mutex_);
   if (is_moving_) return moving_callbacks_.deferred.push_back({std::move(callback), &account_});
-  reactor_->post_entry({std::move(callback), &account_});
+  reactor_->post_entry({std::move(callback), &account_}, caller);
 }
 
 void MovableLoop::dispatch(Callback<void()> callback) {
-  const Reactor* const caller = Reactor::get_running_reactor();
+  Reactor* const caller = Reactor::get_running_reactor();
   if (caller != nullptr && caller->scheduling_mode_ != SchedulingMode::kNormal) {
     peer_reactor_.store(caller, std::memory_order_relaxed);
   }
-  is_running_on(caller) ? defer(std::move(callback)) : post(std::move(callback));
+  is_running_on(caller) ? defer(std::move(callback)) : post_from(caller, std::move(callback));
 }
 
 MovableLoop::TimerId MovableLoop::start_timer(Instant deadline, Callback<void()> callback) {

@@ -65,6 +65,8 @@ class MovableLoop final : public IoLoop {
     Poller& poller;
   };
 
+  // See Reactor::post_entry().
+  void post_from(Reactor* caller, Callback<void()> callback);
   bool run_poller(Poller& poller, bool (Poller::*method)());
   // One timer of the reactor stands for all of `timers_`.
   void set_reactor_timer(std::optional<Instant> deadline);

@@ -30,7 +30,7 @@ constexpr Duration kMinSleepDuration = 3us;
 constexpr Duration kPauseDuration = 50us;
 constexpr Duration kPauseInterval = 100us;
 
-constinit thread_local const Reactor* running_reactor = nullptr;
+constinit thread_local Reactor* running_reactor = nullptr;
 
 }  // namespace
 
@@ -48,7 +48,7 @@ absl::StatusOr<std::unique_ptr<Reactor>> Reactor::create(const ReactorOptions& o
 Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup,
                  FileDescriptor timer)
     : epoll_(std::move(epoll)),
-      wakeup_(std::move(wakeup)),
+      wakeup_(std::make_shared<Wakeup>(std::move(wakeup))),
       timer_(std::move(timer)),
       scheduling_mode_(options.scheduling_mode),
       has_workers_(options.has_workers),
@@ -59,7 +59,7 @@ Reactor::Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescri
                scheduling_mode_ == SchedulingMode::kNormal ? WorkerPool::Priority::kNormal
                                                            : WorkerPool::Priority::kElevated) {
   // Each write or expiry is an edge, so the counters are never read.
-  for (const int descriptor : {wakeup_.get(), timer_.get()})
+  for (const int descriptor : {wakeup_->get_descriptor(), timer_.get()})
     control_epoll(EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLET, /*target=*/nullptr);
 }
 
@@ -81,7 +81,7 @@ void Reactor::run() {
   if (scheduling_mode_ == SchedulingMode::kSharedCore) priority_.emplace();
   stall_detector_.start_run();
   polling_request_count_ = polling_requests.get_total();
-  const Reactor* const outer_reactor = std::exchange(running_reactor, this);
+  Reactor* const outer_reactor = std::exchange(running_reactor, this);
   while (!is_stop_requested_.load(std::memory_order_acquire)) {
     run_iteration();
     if (priority_) keep_priority();
@@ -103,24 +103,31 @@ void Reactor::keep_priority() {
   }
 }
 
-const Reactor* Reactor::get_running_reactor() { return running_reactor; }
+Reactor* Reactor::get_running_reactor() { return running_reactor; }
 
 void Reactor::stop() {
   is_stop_requested_ = true;
-  wake_up();
+  wakeup_->wake_up();
 }
 
 void Reactor::post(Callback<void()> callback) { post_entry({std::move(callback)}); }
 
 void Reactor::dispatch(Callback<void()> callback) {
-  running_reactor == this ? defer(std::move(callback)) : post(std::move(callback));
+  if (running_reactor == this) return defer(std::move(callback));
+  post_entry({std::move(callback)}, running_reactor);
 }
 
-void Reactor::post_entry(QueuedCallback entry) {
-  const std::scoped_lock lock(posted_mutex_);
+// A woken thread that finds a PriorityMutex locked sleeps again, and then owns it until it has
+// woken a second time. See journal/write-path.md.
+void Reactor::post_entry(QueuedCallback entry, Reactor* caller) {
+  std::unique_lock lock(posted_mutex_);
   posted_.push_back(std::move(entry));
   has_posted_callbacks_ = true;
-  if (may_sleep_ && may_sleep_.exchange(false)) wake_up();
+  if (!wakeup_->may_sleep()) return;
+  auto wake_up = [wakeup = wakeup_] { wakeup->wake_up_if_sleeping(); };
+  lock.unlock();
+  caller == nullptr ? wake_up()
+                    : caller->schedule_flush(FlushPhase::kShortOutput, std::move(wake_up));
 }
 
 Instant read_boot_time() {
@@ -255,14 +262,14 @@ bool Reactor::run_pollers(bool is_before_sleep) {
 
 void Reactor::dispatch_events(bool may_sleep) {
   // Either this thread sees a posted callback, or the poster sees that it must wake this thread.
-  if (may_sleep) may_sleep_ = true;
+  if (may_sleep) wakeup_->set_may_sleep(true);
   const bool is_sleeping = may_sleep && !has_posted_callbacks_;
   const Instant sleep_time = is_sleeping ? get_time() : Instant::max();
   if (is_sleeping) arm_timer(sleep_time);
   const int event_count = epoll_wait(epoll_.get(), event_storage_.data(),
                                      static_cast<int>(event_storage_.size()), is_sleeping ? -1 : 0);
   if (event_count < 0) REMORA_CHECK_EQ(errno, EINTR);
-  if (may_sleep) may_sleep_ = false;
+  if (may_sleep) wakeup_->set_may_sleep(false);
   has_polled_event_ |= collect_posted_callbacks();
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
   const Instant now = get_time();
@@ -338,7 +345,5 @@ void Reactor::control_epoll(int operation, int descriptor, uint32_t events, void
     fail_check(__FILE__, __LINE__, make_errno_status("epoll_ctl({})", descriptor).ToString());
   }
 }
-
-void Reactor::wake_up() { eventfd_write(wakeup_.get(), 1); }
 
 }  // namespace remora

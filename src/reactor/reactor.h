@@ -18,6 +18,7 @@
 #include "reactor/polling_policy.h"
 #include "reactor/stall_detector.h"
 #include "reactor/timer_queue.h"
+#include "reactor/wakeup.h"
 
 namespace remora {
 
@@ -55,6 +56,7 @@ class Reactor final : public IoLoop {
   void stop();
   // Makes a system call only if the reactor sleeps.
   void post(Callback<void()> callback) override;
+  // If the caller is another reactor, the callback may wait for that one's kShortOutput phase.
   void dispatch(Callback<void()> callback) override;
   // Drops the callbacks that have not run. Returns whether there were any: their destructors may
   // have posted to other reactors.
@@ -97,8 +99,9 @@ class Reactor final : public IoLoop {
   };
 
   // Returns the one whose run() the calling thread is in, or null.
-  static const Reactor* get_running_reactor();
-  void post_entry(QueuedCallback entry);
+  static Reactor* get_running_reactor();
+  // `caller`, unless null, is the running reactor, and wakes this one after its short output.
+  void post_entry(QueuedCallback entry, Reactor* caller = nullptr);
   // Only for a deferred or posted callback. Posted callbacks become deferred ones.
   PendingCallbacks extract_callbacks(const BusyAccount& account);
   void insert_callbacks(PendingCallbacks callbacks);
@@ -124,10 +127,9 @@ class Reactor final : public IoLoop {
   void run_callback(Callback<void()> callback);
   bool has_queued_callbacks() const;
   void control_epoll(int operation, int descriptor, uint32_t events, void* target);
-  void wake_up();
 
   FileDescriptor epoll_;
-  FileDescriptor wakeup_;
+  const std::shared_ptr<Wakeup> wakeup_;
   FileDescriptor timer_;
   Instant armed_deadline_ = Instant::max();  // Of `timer_`.
   const SchedulingMode scheduling_mode_;
@@ -153,7 +155,6 @@ class Reactor final : public IoLoop {
   std::atomic<bool> has_idle_cores_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> has_posted_callbacks_ = false;
-  std::atomic<bool> may_sleep_ = false;
   PriorityMutex posted_mutex_;
   CallbackQueue posted_;
   // One for each remote copy of a write. Their tasks call post(), so they are destroyed first.

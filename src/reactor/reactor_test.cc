@@ -114,6 +114,21 @@ TEST_F(ReactorTest, RunsPostedCallbacksInOrderOfEachThread) {
   EXPECT_TRUE(run_until(*reactor, [&] { return std::ranges::min(counts) == kPostCount; }));
 }
 
+TEST_F(ReactorTest, DispatchWakesAnotherReactorThatMayThenBeDestroyed) {
+  for (int index = 0; index < 200; ++index) {
+    std::atomic<bool> is_destroyed = false;
+    std::unique_ptr<Reactor> target = *Reactor::create();
+    reactor->defer([&, &loop = *target] { loop.dispatch([&loop] { loop.stop(); }); });
+    const std::jthread thread([&] {
+      target->run();
+      target.reset();
+      is_destroyed = true;
+    });
+    if (index % 2 == 0) std::this_thread::sleep_for(1ms);
+    ASSERT_TRUE(run_until(*reactor, [&] { return is_destroyed.load(); }));
+  }
+}
+
 TEST_F(ReactorTest, StopEndsCurrentOrNextRun) {
   reactor->stop();
   reactor->run();
