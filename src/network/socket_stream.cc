@@ -7,7 +7,6 @@
 #include <array>
 #include <system_error>
 
-#include "base/thread_saturation.h"
 #include "network/sockets.h"
 #include "os/descriptor_passing.h"
 
@@ -19,8 +18,6 @@ constexpr size_t kUnixReceiveBytes = 64 * kKiB;
 constexpr size_t kMaxShortOutputBytes = 32 * kKiB;
 // Above kUnixReceiveBytes, so that one connection's small writes never wait for a worker to wake.
 constexpr size_t kMaxInlineOutputBytes = 96 * kKiB;
-// A frame with one block stays inline, and one with two does not. See journal/send-offload.md.
-constexpr size_t kMaxSaturatedInlineOutputBytes = 6 * kKiB;
 constexpr const char* kClosedByPeerMessage = "connection closed by the peer";
 
 // Returns 0 if nothing has arrived.
@@ -251,11 +248,9 @@ void SocketStream::schedule_flush(IoLoop::FlushPhase phase) {
 void SocketStream::flush_output(IoLoop::FlushPhase phase) {
   if (output_state_ != OutputState::kFlushScheduled) return;
   output_state_ = OutputState::kIdle;
-  const size_t max_inline_bytes =
-      is_thread_saturated ? kMaxSaturatedInlineOutputBytes : kMaxInlineOutputBytes;
   if (output_.is_worker_running()) {
     output_.pass_queue_to_worker();
-  } else if (get_queued_bytes() > max_inline_bytes && decrypter_ && reactor_->has_workers()) {
+  } else if (get_queued_bytes() > kMaxInlineOutputBytes && decrypter_ && reactor_->has_workers()) {
     output_.start_worker(*reactor_, socket_.get(), lifetime_.guard([this] {
       finish_background_send();
       continue_output();

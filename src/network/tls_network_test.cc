@@ -10,7 +10,6 @@
 #include <random>
 #include <thread>
 
-#include "base/thread_saturation.h"
 #include "network/connection_errors.h"
 #include "network/socket_stream.h"
 #include "network/sockets.h"
@@ -371,36 +370,17 @@ TEST_P(StreamTest, DestructionAfterFlushOfBulkOutputKeepsItsOrder) {
   EXPECT_TRUE(server.input == text + "last");
 }
 
-TEST_P(StreamTest, SaturatedThreadPassesEncryptedOutputOfSeveralBlocksToAWorker) {
-  std::string expected_input;
-  for (const bool is_saturated : {true, false}) {
-    for (const size_t size_bytes : {5 * kKiB, 8 * kKiB}) {
-      const std::string text = make_random_text(size_bytes);
-      expected_input += text;
-      client.write_text(text);
-      is_thread_saturated = is_saturated;
-      run_for(*reactor, 0s);
-      // A worker's output counts as queued until a later iteration.
-      EXPECT_EQ(client.stream->get_queued_bytes() > 0,
-                is_saturated && size_bytes == 8 * kKiB && GetParam() == Transport::kTls);
-      ASSERT_TRUE(run_until(*reactor, [&] { return client.stream->get_queued_bytes() == 0; }));
-    }
-  }
-  EXPECT_TRUE(wait_for_input(server, expected_input));
-}
-
-TEST_P(StreamTest, KeepsOrderWhileSaturationAndHoldingChange) {
+TEST_P(StreamTest, KeepsOrderWhileSenderAndHoldingChange) {
   std::mt19937 random(1);
   std::string expected_input;
   for (int index = 0; index < 1000; ++index) {
-    const std::string text = make_random_text(1 + (random() % (12 * kKiB)));
+    const size_t max_bytes = random() % 4 == 0 ? 192 * kKiB : 12 * kKiB;
+    const std::string text = make_random_text(1 + (random() % max_bytes));
     expected_input += text;
-    is_thread_saturated = random() % 2 == 0;
     client.stream->hold_output(random() % 4 == 0);
     client.write_text(text);
     run_for(*reactor, 0s);
   }
-  is_thread_saturated = false;
   client.stream->hold_output(false);
   EXPECT_TRUE(wait_for_input(server, expected_input));
 }
