@@ -163,12 +163,13 @@ void SocketStream::handle_events(uint32_t events) {
     receive_until_closed();
     return;
   }
-  if ((events & EPOLLOUT) != 0 && output_state_ == OutputState::kBlocked) {
-    schedule_flush(IoLoop::FlushPhase::kBulkOutput);
-  }
-  if (is_input_paused_) {
-    update_watched_events(/*should_watch_input=*/false);
-  } else if ((events & EPOLLIN) != 0 && decrypter_) {
+  const bool is_writable = (events & EPOLLOUT) != 0;
+  const bool is_blocked = output_state_ == OutputState::kBlocked;
+  if (is_writable && is_blocked) schedule_flush(IoLoop::FlushPhase::kBulkOutput);
+  // Readiness is level-triggered, so an event that no state awaits would repeat in each iteration.
+  if (is_input_paused_ || (is_writable && !is_blocked)) update_watched_events(!is_input_paused_);
+  if (is_input_paused_) return;
+  if ((events & EPOLLIN) != 0 && decrypter_) {
     receive_input();
   } else if ((events & EPOLLIN) != 0) {
     reactor_->schedule_flush(IoLoop::FlushPhase::kGuestInput, lifetime_.guard([this] {

@@ -7,6 +7,7 @@
 #include <sys/un.h>
 
 #include <fstream>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -383,6 +384,24 @@ TEST_P(StreamTest, KeepsOrderWhileSenderAndHoldingChange) {
   }
   client.stream->hold_output(false);
   EXPECT_TRUE(wait_for_input(server, expected_input));
+}
+
+TEST_P(StreamTest, SleepsWhileAWorkerHasTheOutputOfAWritableSocket) {
+  server.stream->pause_input();
+  const std::string text = make_random_text(24 * kMiB);
+  client.write_text(text);
+  run_for(*reactor, 100ms);
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future();
+  for (int index = 0; index < 3; ++index)
+    reactor->run_on_worker([released] { released.wait(); }, [] {});
+  server.stream->resume_input();
+  // A transfer of `text` in parts of one block would need this many.
+  const uint64_t max_iteration_count = reactor->get_iteration_count() + (text.size() / kBlockBytes);
+  run_for(*reactor, 300ms);
+  EXPECT_LT(reactor->get_iteration_count(), max_iteration_count);
+  release.set_value();
+  EXPECT_TRUE(wait_for_input(server, text));
 }
 
 TEST_P(StreamTest, ReceivesWhileOutputNeverDrains) {
