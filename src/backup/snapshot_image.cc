@@ -1,7 +1,6 @@
 #include "backup/snapshot_image.h"
 
 #include "backup/zero_runs.h"
-#include "replication/snapshot/member_snapshot_reader.h"
 
 namespace remora::backup {
 namespace {
@@ -60,7 +59,7 @@ SnapshotImage::SnapshotImage(SnapshotAccess& access, const metadata::Ancestors& 
       reader_(add_ancestors(open_layer(layers[0]), {layers.begin() + 1, layers.end()},
                             std::bind_front(&SnapshotImage::open_layer, this))) {}
 
-std::unique_ptr<SnapshotReader> SnapshotImage::open_layer(const proto::Ancestor& layer) {
+std::unique_ptr<MemberSnapshotReader> SnapshotImage::open_layer(const proto::Ancestor& layer) {
   const auto load_record = [this, layer](ResultCallback<proto::VolumeRecord> done) {
     const auto sources = access_.find_sources(layer.name().substr(0, layer.name().find('@')),
                                               VolumeId(layer.volume_id()));
@@ -173,13 +172,28 @@ absl::Status SnapshotImage::add_data_chunks(ChunkBitmap& chunks) const {
   });
 }
 
-absl::StatusOr<uint64_t> SnapshotImage::count_data_blocks(Sequence since) const {
+absl::StatusOr<uint64_t> SnapshotImage::count_data_blocks(const BlockSet& blocks,
+                                                          Sequence since) const {
   uint64_t block_count = 0;
-  REMORA_RETURN_IF_ERROR(list_transfers(get_all_blocks(), since, [&](const BlockRun& run) {
+  REMORA_RETURN_IF_ERROR(list_transfers(blocks, since, [&](const BlockRun& run) {
     if (!run.is_zero) block_count += run.block_count;
     return absl::OkStatus();
   }));
   return block_count;
+}
+
+absl::Status SnapshotImage::list_later_blocks(
+    const proto::Ancestor& base, Sequence commit_point,
+    absl::FunctionRef<absl::Status(BlockIndex first_block, const BlockListing&)> visit) {
+  const std::unique_ptr<MemberSnapshotReader> reader = open_layer(base);
+  for (BlockIndex block; block < end_block_;) {
+    const auto list = std::make_shared<Request>(Request{.blocks = {block, end_block_}});
+    reader->list_later_blocks(list->blocks, commit_point, make_completion(list));
+    REMORA_RETURN_IF_ERROR(wait_for_request(*list));
+    REMORA_RETURN_IF_ERROR(visit(block, list->listing));
+    block = list->listing.end_block;
+  }
+  return absl::OkStatus();
 }
 
 absl::Status SnapshotImage::read_blocks(const BlockSet& blocks, BlockVisitor visit) const {

@@ -7,6 +7,7 @@
 #include "base/chunk_bitmap.h"
 #include "proto/backup.pb.h"
 #include "replication/snapshot/layered_reader.h"
+#include "replication/snapshot/member_snapshot_reader.h"
 #include "rpc/host_channels.h"
 
 namespace remora::backup {
@@ -40,8 +41,13 @@ class SnapshotImage final : public ImageReader {
   // Like read_blocks() of all blocks, but skips and returns those that have no intact copy.
   absl::StatusOr<BlockSet> read_intact_blocks(BlockVisitor visit) const;
   absl::Status add_data_chunks(ChunkBitmap& chunks) const;
-  // Counts the blocks that were written after `since`, without reading them.
-  absl::StatusOr<uint64_t> count_data_blocks(Sequence since) const;
+  // Counts those of `blocks` that were written after `since`, without reading them.
+  absl::StatusOr<uint64_t> count_data_blocks(const BlockSet& blocks, Sequence since) const;
+  // Visits consecutive parts of this image's range, with the current blocks of the volume of `base`
+  // that were written after it. `commit_point` is that volume's.
+  absl::Status list_later_blocks(
+      const proto::Ancestor& base, Sequence commit_point,
+      absl::FunctionRef<absl::Status(BlockIndex first_block, const BlockListing&)> visit);
 
  private:
   struct Request {
@@ -52,7 +58,7 @@ class SnapshotImage final : public ImageReader {
   };
   using RequestPointer = std::shared_ptr<Request>;
 
-  std::unique_ptr<SnapshotReader> open_layer(const proto::Ancestor& layer);
+  std::unique_ptr<MemberSnapshotReader> open_layer(const proto::Ancestor& layer);
   SnapshotReader::Completion make_completion(RequestPointer request) const;
   // Visits ascending runs, each of zeros or of the data of one read.
   absl::Status list_transfers(BlockSet blocks, Sequence since,

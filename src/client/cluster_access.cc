@@ -24,8 +24,8 @@ absl::StatusOr<proto::VolumeSources> ClusterAccess::find_sources(const std::stri
   proto::VolumeSourcesRequest request;
   request.set_name(volume_name);
   request.set_volume_id(volume_id.value());
-  request.set_command(command_);
-  request.set_is_repeated(!requested_names_.insert(volume_name).second);
+  if (command_) request.set_command(*command_);
+  request.set_is_repeated(!command_ || !requested_names_.insert(volume_name).second);
   return client_.call_idempotent(rpc::kFindVolumeSources, request);
 }
 

@@ -8,7 +8,8 @@ namespace remora {
 // A command's connections to the hosts.
 class ClusterAccess final : public backup::SnapshotAccess {
  public:
-  using Command = proto::VolumeSourcesRequest::Command;
+  // Names the events of the requests for sources. If it is empty, they record none.
+  using Command = std::optional<proto::VolumeSourcesRequest::Command>;
 
   // `client` outlives the result.
   static absl::StatusOr<std::unique_ptr<ClusterAccess>> create(PlacementClient& client,

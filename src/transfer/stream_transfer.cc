@@ -203,7 +203,8 @@ absl::Status send_stream(PlacementClient& client, const proto::SnapshotName& sna
   // Both snapshots inherit the same blocks.
   if (!base_name.empty()) layers.erase(layers.begin() + 1, layers.end());
   const backup::SnapshotImage image(*access, layers);
-  REMORA_ASSIGN_OR_RETURN(plan.header.data_block_count, image.count_data_blocks(plan.since));
+  REMORA_ASSIGN_OR_RETURN(plan.header.data_block_count,
+                          image.count_data_blocks(image.get_all_blocks(), plan.since));
   REMORA_RETURN_IF_ERROR(stream.write_header(plan.header));
   REMORA_RETURN_IF_ERROR(image.copy_blocks(image.get_all_blocks(), plan.since, stream));
   return stream.finish_image({});

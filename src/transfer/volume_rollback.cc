@@ -5,6 +5,7 @@
 #include "metadata/snapshots.h"
 #include "os/interrupt.h"
 #include "os/progress_bar.h"
+#include "transfer/volume_growth.h"
 #include "transfer/volume_transfer.h"
 
 namespace remora {
@@ -44,13 +45,19 @@ absl::StatusOr<uint64_t> run_rollback(PlacementClient& client, const proto::Snap
   request.set_snapshot(snapshot.name());
   request.set_transfer_id(transfer_id);
   ProgressBar bar("Rolling back");
-  for (;; request.set_is_repeated(true)) {
-    REMORA_ASSIGN_OR_RETURN(const auto progress,
-                            client.call_idempotent(rpc::kRollBackVolume, request));
-    if (progress.is_finished()) return progress.rewritten_bytes();
+  while (true) {
+    const auto progress = client.call_idempotent(rpc::kRollBackVolume, request);
+    if (absl::IsResourceExhausted(progress.status()) && !request.has_data_bytes()) {
+      REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, count_rollback_bytes(client, snapshot));
+      request.set_data_bytes(data_bytes);
+      continue;
+    }
+    REMORA_RETURN_IF_ERROR(progress.status());
+    if (progress->is_finished()) return progress->rewritten_bytes();
+    request.set_is_repeated(true);
     if (is_interrupted()) return absl::CancelledError("interrupted; repeat the command");
-    bar.set_fraction(static_cast<double>(progress.scanned_bytes()) /
-                     static_cast<double>(progress.size_bytes()));
+    bar.set_fraction(static_cast<double>(progress->scanned_bytes()) /
+                     static_cast<double>(progress->size_bytes()));
   }
 }
 

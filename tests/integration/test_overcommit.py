@@ -8,12 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.integration.test_backup import start_command
+from tests.integration.test_clones import attach_clone
 from tests.integration.test_metrics import wait_for_values
 from tests.integration.test_space import write_until_stalled
 from tests.support.cluster import KIB, MIB, CommandError
 from tests.support.guest import Guest, create_filled_guest, is_command_complete, run_tool
 from tests.support.volume import Volume
-from tests.support.waiting import TIMEOUT_S
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 
 def assert_exhausted(cluster, command, message):
@@ -91,3 +92,45 @@ def test_overwrites_continue_beside_a_volume_that_has_filled_the_stores(cluster,
         assert not is_command_complete(guest.handle, cookie)
     for neighbour in neighbours:
         neighbour.check_content()
+
+
+def create_snapshot_of_half_a_store(cluster):
+    guest = create_filled_guest(cluster, 140 * MIB)
+    cluster.run("snapshot create db@s")
+    wait_until(lambda: cluster.run("host list")["hosts"],
+               lambda hosts: all(host["live_bytes"] >= 140 * MIB for host in hosts), "the reports")
+    return guest
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_rollback_is_refused_only_if_its_blocks_do_not_fit(cluster):
+    guest = create_snapshot_of_half_a_store(cluster)
+    content = guest.expected.copy()
+    guest.write(0, 8 * MIB)
+    guest.trim(8 * MIB, 8 * MIB)
+    guest.volume.run("detach")
+    cluster.run("volume rollback db@s")
+    guest.connect(guest.volume.attach("host0"))
+    guest.expected = content
+    guest.check_content()
+
+    guest.trim(10 * MIB, 130 * MIB)
+    guest.volume.run("detach")
+    assert_exhausted(cluster, "volume rollback db@s", "the rollback adds up to 130 MiB")
+    guest.connect(guest.volume.attach("host0"))
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_flatten_is_refused_only_if_its_blocks_do_not_fit(cluster):
+    content = create_snapshot_of_half_a_store(cluster).expected
+    cluster.run("volume clone db@s unused")
+    assert_exhausted(cluster, "volume flatten unused", "the flatten adds up to 140 MiB")
+    assert not cluster.run("volume show unused")["is_flattening"]
+
+    guest = attach_clone(cluster, "db@s", content, size_bytes=140 * MIB)
+    guest.trim(20 * MIB, 120 * MIB)
+    guest.write(0, 4 * MIB)
+    guest.volume.run("flatten")
+    guest.check_content()
+    assert not cluster.run("events --action 'volume export'")["events"]

@@ -14,6 +14,7 @@
 #include "config/sizes.h"
 #include "proto/host_control.pb.h"
 #include "proto/volumes.pb.h"
+#include "transfer/volume_growth.h"
 
 namespace remora::cli {
 namespace {
@@ -203,7 +204,13 @@ CommandResult flatten_volume(PlacementClient& client, const VolumeArguments& arg
   proto::VolumeUpdate update;
   update.set_name(arguments.name);
   update.set_starts_flatten(true);
-  REMORA_RETURN_IF_ERROR(client.call_idempotent(rpc::kFlattenVolume, update).status());
+  absl::Status status = client.call_idempotent(rpc::kFlattenVolume, update).status();
+  if (absl::IsResourceExhausted(status)) {
+    REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, count_flatten_bytes(client, arguments.name));
+    update.set_data_bytes(data_bytes);
+    status = client.call_idempotent(rpc::kFlattenVolume, update).status();
+  }
+  REMORA_RETURN_IF_ERROR(status);
   REMORA_RETURN_IF_ERROR(poll_until_done(std::nullopt, [&]() -> absl::StatusOr<std::string> {
     REMORA_ASSIGN_OR_RETURN(
         const auto volume,

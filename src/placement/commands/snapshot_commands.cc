@@ -205,6 +205,7 @@ void SnapshotCommands::roll_back_volume(const proto::SnapshotRequest& request,
     update.set_volume_id(record.id());
     update.set_restore_transfer_id(request.transfer_id());
     update.set_rollback_snapshot_id(snapshot->id());
+    if (request.has_data_bytes()) update.set_data_bytes(request.data_bytes());
     auto poll = [=, this, host = record.attachment().host()](const proto::VolumeSummary&,
                                                              ProgressCallback done) {
       poll_rollback(update, host, limits, std::move(done));

@@ -174,6 +174,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     auto status =
         compute_volume_status(record_, inspections_, commit_point_, snapshot_.has_value());
     if (!status.ok()) return done_(status.status());
+    status->set_commit_point(commit_point_.value());
     for (proto::SnapshotStatus& snapshot : *status->mutable_snapshots())
       snapshot.set_clone_count(context_.catalog.count_clones(snapshot.id()));
     if (proto::VolumeStatus copy = *status; !clear_uncertain_figures(copy)) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/status_macros.h"
+#include "metadata/clones.h"
 #include "metadata/snapshots.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
@@ -53,8 +54,7 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (status.ok()) status = metadata::apply_update(next, update_);
     if (status.ok() && next.size_bytes() > volume.record.size_bytes())
       status = reserve_growth(next);
-    if (status.ok() && attempt_count_ == 0)
-      status = check_restore_fits(context_.hosts, next, update_.data_bytes());
+    if (status.ok() && attempt_count_ == 0) status = check_space(volume.record, next);
     if (!status.ok()) return done_(status);
     // The owner may not have learned the outcome of an earlier command's swap yet.
     const bool needs_owner =
@@ -85,6 +85,31 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
           self->handle_attempt(result.ok() && !result->is_applied ? make_conflict_error()
                                                                   : result.status());
         });
+  }
+
+  // A refusal would not undo a rollback or flatten that has begun.
+  absl::Status check_space(const proto::VolumeRecord& current,
+                           const proto::VolumeRecord& next) const {
+    const bool starts_rollback = next.rollback_snapshot_id() != 0 && !current.is_importing();
+    const bool starts_flatten = next.lineage().is_flattening() != current.lineage().is_flattening();
+    if (starts_rollback || starts_flatten) {
+      return check_growth_fits(
+          context_.hosts, next, starts_flatten ? "the flatten" : "the rollback",
+          update_.has_data_bytes() ? update_.data_bytes()
+                                   : compute_source_bytes(next, starts_rollback));
+    }
+    if (update_.rollback_snapshot_id() != 0 || update_.starts_flatten()) return absl::OkStatus();
+    return check_restore_fits(context_.hosts, next, update_.data_bytes());
+  }
+
+  // Returns the size of one copy of each ancestor, and with `includes_own_copy` of the volume.
+  uint64_t compute_source_bytes(const proto::VolumeRecord& record, bool includes_own_copy) const {
+    uint64_t bytes = includes_own_copy ? get_copy_bytes(context_.hosts, record) : 0;
+    for (const proto::Ancestor& ancestor : metadata::get_required_ancestors(record)) {
+      if (const auto* volume = context_.catalog.find_volume(VolumeId(ancestor.volume_id())))
+        bytes += get_copy_bytes(context_.hosts, volume->record);
+    }
+    return bytes;
   }
 
   // A snapshot since the last attempt makes the same size need more.

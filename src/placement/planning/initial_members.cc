@@ -29,6 +29,25 @@ const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded
       excluded_domains, [&](const HostView& host) { return predicate(host) && host.has_space(); });
 }
 
+// True if stores in three domains have space for a copy of `copy_bytes`, instead of any that they
+// have. Hosts that are down count with their last report, since the writer can wait for them.
+bool do_copies_fit(const HostTable& hosts, const proto::VolumeRecord& record, uint64_t copy_bytes) {
+  DomainSet domains;
+  for (const auto& [name, host] : hosts.get_hosts()) {
+    for (const StoreView& store : host.stores) {
+      uint64_t other_bytes = store.live_bytes;
+      for (const proto::Member& member : record.members()) {
+        if (StoreId(member.store_id()) != store.id) continue;
+        other_bytes -=
+            std::min(other_bytes, host.get_replica_bytes(ReplicaId(member.replica_id())));
+      }
+      if (!store.is_failed && other_bytes + copy_bytes <= store.copy_limit_bytes)
+        domains.insert(host.domain);
+    }
+  }
+  return std::ssize(domains) >= kCopyCount;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& hosts,
@@ -81,34 +100,37 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
   return members;
 }
 
-// Hosts that are down count with their last report, since the restore can wait for them.
 absl::Status check_restore_fits(const HostTable& hosts, const proto::VolumeRecord& record,
                                 uint64_t data_bytes) {
-  if (data_bytes == 0) return absl::OkStatus();
-  std::map<StoreId, uint64_t> replica_bytes;
-  uint64_t kept_bytes = 0;  // Each copy also needs the data of the snapshots.
-  for (const proto::Member& member : record.members()) {
-    const uint64_t bytes =
-        hosts.get_host(member.host()).get_replica_bytes(ReplicaId(member.replica_id()));
-    replica_bytes[StoreId(member.store_id())] += bytes;
-    if (!record.snapshots().empty()) kept_bytes = std::max(kept_bytes, bytes);
-  }
-  DomainSet domains;
-  for (const auto& [name, host] : hosts.get_hosts()) {
-    for (const StoreView& store : host.stores) {
-      const auto replica = replica_bytes.find(store.id);
-      const uint64_t own_bytes = replica == replica_bytes.end() ? 0 : replica->second;
-      const uint64_t other_bytes = store.live_bytes - std::min(store.live_bytes, own_bytes);
-      if (!store.is_failed && other_bytes + kept_bytes + data_bytes <= store.copy_limit_bytes)
-        domains.insert(host.domain);
-    }
-  }
-  if (std::ssize(domains) >= kCopyCount) return absl::OkStatus();
+  const uint64_t kept_bytes = record.snapshots().empty() ? 0 : get_copy_bytes(hosts, record);
+  if (data_bytes == 0 || do_copies_fit(hosts, record, kept_bytes + data_bytes))
+    return absl::OkStatus();
   if (kept_bytes == 0) return make_third_copy_error(data_bytes);
   return make_space_error(
       data_bytes, fmt::format("beside the {} MiB of volume '{}' and its snapshots no store in a "
                               "third domain",
                               divide_rounding_up(kept_bytes, kMiB), record.name()));
+}
+
+absl::Status check_growth_fits(const HostTable& hosts, const proto::VolumeRecord& record,
+                               const char* operation, uint64_t data_bytes) {
+  const uint64_t kept_bytes = get_copy_bytes(hosts, record);
+  if (data_bytes == 0 || do_copies_fit(hosts, record, kept_bytes + data_bytes))
+    return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "{} adds up to {} MiB to the {} MiB of volume '{}', for which no store in a third domain has "
+      "space; delete volumes or snapshots, or add capacity",
+      operation, divide_rounding_up(data_bytes, kMiB), divide_rounding_up(kept_bytes, kMiB),
+      record.name()));
+}
+
+uint64_t get_copy_bytes(const HostTable& hosts, const proto::VolumeRecord& record) {
+  uint64_t bytes = 0;
+  for (const proto::Member& member : record.members()) {
+    bytes = std::max(
+        bytes, hosts.get_host(member.host()).get_replica_bytes(ReplicaId(member.replica_id())));
+  }
+  return bytes;
 }
 
 }  // namespace remora::placement

@@ -53,8 +53,8 @@ MemberSnapshotReader::MemberSnapshotReader(EventLoop& loop, rpc::HostChannels& c
 
 void MemberSnapshotReader::set_record(const proto::VolumeRecord& record) {
   volume_id_ = VolumeId(record.id());
-  is_deleted_ =
-      metadata::find_snapshot(record, snapshot_id_) == nullptr && !record.has_missing_proof();
+  is_deleted_ = snapshot_id_ != 0 && metadata::find_snapshot(record, snapshot_id_) == nullptr &&
+                !record.has_missing_proof();
   std::erase_if(sources_, [&](const auto& entry) {
     return metadata::find_member(record, entry.first) == nullptr;
   });

@@ -23,7 +23,7 @@ class MemberSnapshotReader final : public SnapshotReader {
   using RecordLoader = Callback<void(ResultCallback<proto::VolumeRecord>)>;
 
   // Uses the id and the sequence of `snapshot`. Calls `load_record` whenever no member has answered
-  // a request.
+  // a request. An empty `snapshot` precedes the volume's first write.
   MemberSnapshotReader(EventLoop& loop, rpc::HostChannels& channels, std::string local_host,
                        const proto::Snapshot& snapshot, RecordLoader load_record);
 

@@ -1,0 +1,23 @@
+# G102, G103: a rollback or flatten that did not fit was started
+
+- **Found by** an independent model tester.
+- **Symptom:** the rollback left its volume `importing`, and its snapshot undeletable. The flatten filled the stores, and stopped the guest.
+- **Cause:** neither checked space, and neither can be cancelled.
+- **Fix:** both pass the rule of [restores](G104-K19-G149-K20-late-refusals.md) before the record changes. The placement service first tries a bound, the size of the copies that the
+  operation reads. If that is refused, the command lists the blocks on the hosts, and asks again with their number.
+- **Cost:** near the limit, the command must reach the hosts, and the event log has a refused attempt before the one that counts.
+- **Tests:** `test_rollback_is_refused_only_if_its_blocks_do_not_fit`, `test_flatten_is_refused_only_if_its_blocks_do_not_fit`.
+
+## Rejected options
+
+| Option | Defect |
+|---|---|
+| Only the bound | It refuses the rollback of one block on a volume that takes half of its store. |
+| Always count in the command | Every rollback would list twice, and need connections to the hosts. |
+| Count on the owner | It needs a new request to hosts, and an owner for a detached clone. |
+
+## Open
+
+- The space is not reserved, so concurrent flattens or a growing guest can still fill a store.
+- A clone with more than four ancestors starts its flatten unchecked.
+- A full store refuses even a rollback that only replaces blocks. That rollback is now refused, where discarding those blocks first could finish it.

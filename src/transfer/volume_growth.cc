@@ -1,0 +1,72 @@
+#include "transfer/volume_growth.h"
+
+#include "client/cluster_access.h"
+#include "metadata/clones.h"
+#include "transfer/volume_transfer.h"
+
+namespace remora {
+namespace {
+
+struct VolumeState {
+  std::unique_ptr<ClusterAccess> access;
+  proto::VolumeRecord record;
+  Sequence commit_point;
+};
+
+absl::StatusOr<VolumeState> read_volume_state(PlacementClient& client, const std::string& name) {
+  REMORA_ASSIGN_OR_RETURN(auto access, ClusterAccess::create(client, /*command=*/std::nullopt));
+  REMORA_ASSIGN_OR_RETURN(const auto volume, get_volume_status(client, name));
+  REMORA_ASSIGN_OR_RETURN(const auto sources, access->find_sources(name, VolumeId()));
+  return VolumeState{std::move(access), sources.record(), Sequence(volume.commit_point())};
+}
+
+}  // namespace
+
+absl::StatusOr<uint64_t> count_rollback_bytes(PlacementClient& client,
+                                              const proto::SnapshotName& snapshot) {
+  REMORA_ASSIGN_OR_RETURN(const auto volume, read_volume_state(client, snapshot.volume()));
+  REMORA_ASSIGN_OR_RETURN(const auto layers, metadata::list_layers(volume.record, snapshot.name()));
+  const Sequence last_snapshot(volume.record.snapshots().rbegin()->sequence());
+  backup::SnapshotImage image(*volume.access, layers);
+  uint64_t added_count = 0;
+  uint64_t replaced_count = 0;
+  const auto count_blocks = [&](BlockIndex, const BlockListing& listing) -> absl::Status {
+    // A write frees a block's data unless a snapshot has it.
+    BlockSet freed_blocks;
+    BlockSet other_blocks;
+    for (const BlockRun& run : listing.runs) {
+      (!run.is_zero && run.version > last_snapshot ? freed_blocks : other_blocks)
+          .add(run.first_block, run.first_block + run.block_count);
+    }
+    REMORA_ASSIGN_OR_RETURN(const uint64_t added, image.count_data_blocks(other_blocks, {}));
+    REMORA_ASSIGN_OR_RETURN(const uint64_t replaced, image.count_data_blocks(freed_blocks, {}));
+    added_count += added;
+    replaced_count += replaced;
+    return absl::OkStatus();
+  };
+  REMORA_RETURN_IF_ERROR(image.list_later_blocks(layers[0], volume.commit_point, count_blocks));
+  // A full store also refuses a write that replaces a block.
+  return std::max(added_count, std::min<uint64_t>(replaced_count, 1)) * kBlockBytes;
+}
+
+absl::StatusOr<uint64_t> count_flatten_bytes(PlacementClient& client,
+                                             const std::string& volume_name) {
+  REMORA_ASSIGN_OR_RETURN(const auto volume, read_volume_state(client, volume_name));
+  const metadata::Ancestors& ancestors = metadata::get_ancestors(volume.record);
+  if (ancestors.empty()) return 0;
+  backup::SnapshotImage parent(*volume.access, ancestors);
+  uint64_t block_count = 0;
+  const auto count_blocks = [&](BlockIndex first_block,
+                                const BlockListing& listing) -> absl::Status {
+    REMORA_ASSIGN_OR_RETURN(
+        const uint64_t inherited_count,
+        parent.count_data_blocks(find_unwritten_blocks(first_block, listing), {}));
+    block_count += inherited_count;
+    return absl::OkStatus();
+  };
+  REMORA_RETURN_IF_ERROR(parent.list_later_blocks(metadata::make_ancestor(volume.record, {}),
+                                                  volume.commit_point, count_blocks));
+  return block_count * kBlockBytes;
+}
+
+}  // namespace remora
