@@ -101,7 +101,7 @@ proto::StoreStatistics describe_store(const MemberContext& context) {
   statistics.set_replica_count(replicas.size());
   statistics.set_damaged_block_count(damaged_block_count);
   statistics.set_copy_limit_bytes_per_second(
-      static_cast<uint64_t>(context.copy_rate.get_last_bytes_per_second()));
+      static_cast<uint64_t>(context.receive_throttle.get_permitted_bytes_per_second()));
   statistics.set_throttled_receive_count(context.receive_throttle.get_waiter_count());
   statistics.set_throttled_send_count(context.send_throttle.get_waiter_count());
   *statistics.mutable_load() = describe_store_load(context);

@@ -24,6 +24,8 @@ const char* describe_bottleneck(proto::CopyBottleneck bottleneck) {
       return "guests' latency at the store of";
     case proto::COPY_BOTTLENECK_COMMIT_LATENCY:
       return "the write latency of the guests on";
+    case proto::COPY_BOTTLENECK_NETWORK_DELAY:
+      return "the queue that it forms in the network to";
     case proto::COPY_BOTTLENECK_MAX_RATE:
       return "copy_rate_max of";
     case proto::COPY_BOTTLENECK_OPERATOR_LIMIT:

@@ -12,12 +12,13 @@ bool needs_copy(const MemberStatus& member) {
          member.completeness() < 1;
 }
 
-// An operator's limit bounds only what a store receives.
+// An operator's limit and the network's delay bound only what a store receives.
 bool is_throttled_source(const MemberStatus& member) {
   const proto::CopyBottleneck bottleneck = member.store_load().copy_bottleneck();
   return member.role() != proto::ROLE_SPARE && !needs_copy(member) &&
          bottleneck != proto::COPY_BOTTLENECK_NONE &&
          bottleneck != proto::COPY_BOTTLENECK_TRANSFER &&
+         bottleneck != proto::COPY_BOTTLENECK_NETWORK_DELAY &&
          bottleneck != proto::COPY_BOTTLENECK_OPERATOR_LIMIT;
 }
 

@@ -8,8 +8,11 @@
 namespace remora {
 namespace {
 
+// Up to the minimum rate a longer queue is tolerated.
 constexpr Duration kToleratedDelay = 500us;
 constexpr Duration kToleratedDelayAtMinRate = 2ms;
+// TCP delivers in order, so at a high rate a slice waits for the slowest of many packets.
+constexpr int kJitterFactor = 3;
 // A slice passes four threads that may wait for a core, so on busy hosts most slices are delayed.
 // Only a standing queue delays this many in a row, for kMinCongestedDuration.
 constexpr int kCongestedSliceCount = 8;
@@ -17,7 +20,7 @@ constexpr Duration kMinCongestedDuration = 15ms;
 constexpr Duration kMaxCongestedDuration = 50ms;  // Fewer slices suffice after this time.
 constexpr Duration kBasePeriod = 30s;
 
-constexpr double kLogIncreasePerSecond = 3;
+constexpr double kLogIncreasePerSecond = 2;
 constexpr double kSlowStartLogIncreasePerSecond = 100;
 constexpr Duration kMaxIncreaseInterval = 5ms;
 constexpr Duration kIdleDelay = 1s;
@@ -28,7 +31,7 @@ constexpr double kLowestRateFraction = 1.0 / 16;
 
 }  // namespace
 
-Duration CongestionController::Path::measure_queueing_delay(Duration transit_time, Instant now) {
+Duration CongestionController::Path::measure_delay(Duration transit_time, Instant now) {
   if (now >= period_end_time) {
     previous_min_transit_time = std::exchange(min_transit_time, Duration::max());
     period_end_time = now + kBasePeriod;
@@ -38,23 +41,42 @@ Duration CongestionController::Path::measure_queueing_delay(Duration transit_tim
 }
 
 double CongestionController::get_bytes_per_second(Instant now) const {
-  return now > last_slice_time_ + kIdleDelay ? min_bytes_per_second_ : bytes_per_second_;
+  return now > last_slice_time_ + kIdleDelay
+             ? static_cast<double>(controller_.get_rates().min_bytes_per_second)
+             : bytes_per_second_;
+}
+
+// Other hosts' guests tolerate about as much as this host's.
+Duration CongestionController::get_tolerated_delay() const {
+  const bool is_above_min_rate =
+      bytes_per_second_ > static_cast<double>(controller_.get_rates().min_bytes_per_second);
+  return std::max({is_above_min_rate ? kToleratedDelay : kToleratedDelayAtMinRate,
+                   controller_.get_tolerated_commit_delay(), kJitterFactor * jitter_.get_level()});
+}
+
+// Decreases for delays that turn out to be jitter are undone by another slow start.
+void CongestionController::record_jitter(Duration delay) {
+  const Duration tolerated_delay = get_tolerated_delay();
+  jitter_.add_sample(delay);
+  if (get_tolerated_delay() > 2 * tolerated_delay) last_decrease_time_.reset();
 }
 
 void CongestionController::increase_rate(Duration interval) {
   const double log_factor =
       convert_to_seconds(interval) *
-      (is_slow_start_ ? kSlowStartLogIncreasePerSecond : kLogIncreasePerSecond);
-  bytes_per_second_ = std::min(bytes_per_second_ * std::exp(log_factor), max_bytes_per_second_);
+      (last_decrease_time_ ? kLogIncreasePerSecond : kSlowStartLogIncreasePerSecond);
+  bytes_per_second_ = std::min(bytes_per_second_ * std::exp(log_factor),
+                               static_cast<double>(controller_.get_rates().max_bytes_per_second));
 }
 
 void CongestionController::record_slice(const std::string& source_host, const Slice& slice,
                                         Instant now) {
   received_bytes_ += slice.size_bytes;
-  is_slow_start_ |= now > last_slice_time_ + kIdleDelay;
+  const bool was_idle = now > last_slice_time_ + kIdleDelay;
+  if (was_idle) last_decrease_time_.reset();
   bytes_per_second_ = get_bytes_per_second(now);
-  const Duration interval =
-      now - std::max(std::exchange(last_slice_time_, now), now - kMaxIncreaseInterval);
+  const Instant previous_slice_time = std::exchange(last_slice_time_, now);
+  const Duration interval = now - std::max(previous_slice_time, now - kMaxIncreaseInterval);
   // A smaller slice has a shorter transit time. The clocks' rates may differ by a tenth, which
   // matters after a long wait at the source.
   const Duration transit_time = now - slice.request_time - slice.source_duration;
@@ -62,9 +84,14 @@ void CongestionController::record_slice(const std::string& source_host, const Sl
       transit_time < slice.source_duration / 10) {
     return increase_rate(interval);
   }
+  controller_.record_transit_time(transit_time);
   Path& path = paths_[source_host];
-  if (path.measure_queueing_delay(transit_time, now) <=
-      (bytes_per_second_ > min_bytes_per_second_ ? kToleratedDelay : kToleratedDelayAtMinRate)) {
+  const Duration delay = path.measure_delay(transit_time, now);
+  // The network has emptied if the last slice from before the pause has arrived in it.
+  const Instant pause_end_time = controller_.get_last_pause_end_time();
+  if (!was_idle && previous_slice_time < pause_end_time && pause_end_time <= slice.request_time)
+    record_jitter(delay);
+  if (delay <= get_tolerated_delay()) {
     path.delayed_run.reset();
     return increase_rate(interval);
   }
@@ -72,15 +99,16 @@ void CongestionController::record_slice(const std::string& source_host, const Sl
   DelayedRun& run = *path.delayed_run;
   if (slice.request_time < last_decrease_time_) return;
   // One stall delays all slices that were requested before its end.
-  if (slice.request_time < run.start_time) return is_slow_start_ ? void() : increase_rate(interval);
+  if (slice.request_time < run.start_time)
+    return last_decrease_time_ ? increase_rate(interval) : void();
   const Duration duration = now - run.start_time;
   if (++run.slice_count < kCongestedSliceCount && duration < kMaxCongestedDuration) return;
   if (duration < kMinCongestedDuration) return;
   const double delivered_rate =
       static_cast<double>(received_bytes_ - run.start_bytes) / convert_to_seconds(duration);
-  bytes_per_second_ = std::max(kDecreaseFactor * std::min(delivered_rate, bytes_per_second_),
-                               kLowestRateFraction * min_bytes_per_second_);
-  is_slow_start_ = false;
+  bytes_per_second_ = std::max(
+      kDecreaseFactor * std::min(delivered_rate, bytes_per_second_),
+      kLowestRateFraction * static_cast<double>(controller_.get_rates().min_bytes_per_second));
   last_decrease_time_ = now;
   run = {.start_time = now, .start_bytes = received_bytes_};
 }

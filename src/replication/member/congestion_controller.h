@@ -12,7 +12,8 @@ namespace remora {
 // network. That also protects guests whose latency neither end sees, as on a rack's uplink.
 //
 // A slice's *transit time* is its round trip without the time that it spent in the source's store.
-// The excess over the source's lowest one is queueing delay.
+// The excess over the source's lowest one is its *delay*. The first slice after a pause meets no
+// queue of copies, so its delay is jitter, which a lower rate would not remove.
 class CongestionController {
  public:
   struct Slice {
@@ -21,10 +22,8 @@ class CongestionController {
     uint64_t size_bytes = 0;
   };
 
-  // Up to the minimum rate a longer queue is tolerated.
-  explicit CongestionController(CopyRates rates)
-      : min_bytes_per_second_(rates.min_bytes_per_second),
-        max_bytes_per_second_(rates.max_bytes_per_second) {}
+  // `controller` sets the pauses, and the bounds of the rate.
+  explicit CongestionController(CopyRateController& controller) : controller_(controller) {}
 
   void record_slice(const std::string& source_host, const Slice& slice, Instant now);
   double get_bytes_per_second(Instant now) const;
@@ -38,7 +37,7 @@ class CongestionController {
   };
 
   struct Path {
-    Duration measure_queueing_delay(Duration transit_time, Instant now);
+    Duration measure_delay(Duration transit_time, Instant now);
 
     // Of this period and the previous one, so that a longer route becomes the new base.
     Duration min_transit_time = Duration::max();
@@ -47,16 +46,17 @@ class CongestionController {
     std::optional<DelayedRun> delayed_run;
   };
 
+  Duration get_tolerated_delay() const;
+  void record_jitter(Duration delay);
   void increase_rate(Duration interval);
 
-  double min_bytes_per_second_;
-  double max_bytes_per_second_;
+  CopyRateController& controller_;
   double bytes_per_second_ = 0;
-  bool is_slow_start_ = true;          // From an idle period until the first congestion.
+  LatencyReference jitter_;
   std::map<std::string, Path> paths_;  // By source host.
   uint64_t received_bytes_ = 0;
   Instant last_slice_time_ = Instant::min();
-  Instant last_decrease_time_ = Instant::min();
+  std::optional<Instant> last_decrease_time_;  // Absent during a slow start.
 };
 
 }  // namespace remora

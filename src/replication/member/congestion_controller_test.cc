@@ -22,7 +22,7 @@ class CongestionControllerTest : public testing::Test {
           throttle(loop, controller, CopyThrottle::Direction::kReceive, &congestion) {}
 
     CopyRateController controller;
-    CongestionController congestion{controller.get_rates()};
+    CongestionController congestion{controller};
     CopyThrottle throttle;
   };
 

@@ -15,18 +15,33 @@ struct CopyRates {
 
 // Chooses the rate of one store's background copies. See journal/copy-control.md.
 //
-// Each kind of guests' latency has a rate of its own, and the lowest applies. Copies pause now and
-// then, so that the references follow the guests' load and the device's state. All stores pause at
-// the same wall time, lest one take the others' copies for its reference.
+// Copies pause now and then, and slow down only while guests' latency is higher than in the pauses.
+// No latency is too high by itself, and all durations scale with the guests' latency. All stores
+// pause at the same wall time, lest one take the others' copies for its reference.
+//
+// Each kind of guests' latency has a rate of its own, and the lowest applies.
 class CopyRateController {
  public:
+  // Every pause ends at a multiple of kPauseInterval in wall time, and guests' requests in at least
+  // its last kMinReferenceDuration form the references.
+  static constexpr Duration kPauseInterval = 500ms;
+  static constexpr Duration kMinWindowDuration = 5ms;
+  static constexpr Duration kMinReferenceDuration =
+      LatencySignal::kReferenceWindowCount * kMinWindowDuration;
+
   // What keeps the copies from running faster.
   enum class Bottleneck : uint8_t {
     kTransfer,       // They do not reach their rate: a peer, the network or the device is slower.
     kDeviceLatency,  // They delay guests' requests to this store.
     kCommitLatency,  // They delay the commits of this host's guests.
+    kNetworkDelay,   // See CongestionController.
     kMaxRate,
     kLimit,  // That of set_limit().
+  };
+
+  struct Pause {
+    Instant start_time = Instant::min();
+    Instant end_time = Instant::min();
   };
 
   CopyRateController(EventLoop& loop, CopyRates rates);
@@ -39,25 +54,33 @@ class CopyRateController {
   // Runs for commits of the host's own guests, which also show a busy network.
   void record_guest_commit(Instant issue_time) { record_latency(signals_[kCommits], issue_time); }
   void record_copy(uint64_t size_bytes, bool is_repair);
+  // A pause outlasts a slice's transit time, so that the network's queues empty.
+  void record_transit_time(Duration transit_time);
 
   // Bounds the fills that the store receives. Zero pauses all of them but repairs.
   void set_limit(std::optional<uint64_t> bytes_per_second) { limit_ = bytes_per_second; }
   std::optional<uint64_t> get_limit() const { return limit_; }
-  Bottleneck get_bottleneck() const;
-  Instant get_last_copy_time() const { return last_copy_time_; }
   bool has_guests(Instant now) const;
+  bool is_copying(Instant now) const;
 
-  // The rate that guests' latency permits.
-  double get_bytes_per_second();
-  // The rate under any load, which guarantees that a copy ends.
-  uint64_t get_guaranteed_bytes_per_second(bool is_repair) const;
-  // The last result of get_bytes_per_second(). Changes nothing.
+  // Ends the window if that is due. Recording a guest's request does so too.
+  void update_rates() { advance_window(loop_.get_time()); }
+  // The rate that guests' latency permits outside pauses, and what has set it.
   double get_last_bytes_per_second() const { return get_slowest_signal().bytes_per_second; }
-  // No copy may start before this time, which is usually past.
-  Instant get_resume_time() const { return resume_time_; }
-  // Until this time guests' requests wait in a queue, and copies get only the backoff rate.
+  Bottleneck get_rate_cause() const;
+  // The rate outside pauses that delivers the guaranteed one, with which a copy ends under any
+  // load.
+  double get_guaranteed_bytes_per_second(bool is_repair) const;
+
+  // Until this time guests' requests wait in a queue, and copies get only the guaranteed rate.
   Instant get_backoff_end_time() const { return backoff_end_time_; }
-  uint64_t get_backoff_bytes_per_second(bool is_repair) const;
+  // The current pause or the next one. No copy may start in it.
+  const Pause& get_pause() const { return pause_; }
+  Instant get_last_pause_end_time() const { return last_pause_end_time_; }
+  // What copies may add to the commits of this host's guests. Zero without such guests.
+  Duration get_tolerated_commit_delay() const { return tolerated_commit_delay_; }
+  // The latency above which a guest's append is late. Zero if unknown.
+  Duration get_tolerated_append_latency(Instant now) const;
 
  private:
   enum SignalIndex : uint8_t { kAppends, kReads, kCommits, kSignalCount };
@@ -65,33 +88,48 @@ class CopyRateController {
   struct Signal {
     LatencySignal latency;
     double bytes_per_second = 0;
+    double sampled_bytes_per_second = 0;  // At the last timely sample. Zero while it is inactive.
   };
 
   bool is_rate_fixed() const { return rates_.min_bytes_per_second >= rates_.max_bytes_per_second; }
   const Signal& get_slowest_signal() const;
-  LatencySignal::Tolerance get_tolerance(const Signal& signal, Instant now) const;
   void record_latency(Signal& signal, Instant start_time);
   void advance_window(Instant now);
-  void update_rates(bool is_copying, Instant now);
-  void schedule_pause(bool needs_reference, Instant now);
+  // Returns the highest rate to which a window may raise the limit.
+  double update_achieved_rate(Instant now);
+  void update_rate(Signal& signal, double highest_rate, Instant now);
+  void update_thresholds(Instant now);
+  void schedule_window(Instant now);
+  bool is_reference_window(const Signal& signal) const;
 
   EventLoop& loop_;
   const CopyRates rates_;
   std::optional<uint64_t> limit_;
   std::array<Signal, kSignalCount> signals_;
+  Duration tolerated_commit_delay_{};
+  Duration transit_time_{};               // A moving average.
   double achieved_bytes_per_second_ = 0;  // A moving average of the windows outside pauses.
   // These two are not yet part of that average.
   uint64_t unmeasured_bytes_ = 0;
   Duration unmeasured_duration_{};
-  Instant window_start_time_;
-  Instant window_end_time_;
-  bool is_window_paused_ = false;
-  bool is_reference_window_ = true;
-  Instant last_request_time_ = Instant::min();
+  Instant backoff_end_time_ = Instant::min();
   Instant last_copy_time_ = Instant::min();
   Instant last_repair_time_ = Instant::min();
-  Instant resume_time_;
-  Instant backoff_end_time_;
+
+  enum class Phase : uint8_t {
+    kIdle,  // This store is not copying, but others may be.
+    kCopying,
+    kSettling,   // The first part of a pause, in which queues empty.
+    kReference,  // Its last part.
+  };
+  Phase phase_ = Phase::kIdle;
+  Instant window_start_time_;
+  Instant window_end_time_ = Instant::min();
+  Pause pause_;
+  Duration pause_interval_ = kPauseInterval;
+  double paused_fraction_ = 0;
+  Instant last_pause_end_time_ = Instant::min();
+  Instant last_early_pause_time_ = Instant::min();  // For a first reference.
 };
 
 }  // namespace remora

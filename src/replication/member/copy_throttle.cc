@@ -1,25 +1,33 @@
 #include "replication/member/copy_throttle.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 
 namespace remora {
 namespace {
 
-// Unused time that later slices may spend, so that timer latency does not lower the rate.
-constexpr Duration kMaxBurst = 250us;
-// Without guests, up to this many slices start together, if all are due within kMaxBatchDuration.
+// Unused time that later slices may spend, so that timer latency does not lower the rate. It is
+// more where guests tolerate more, and at a rate so low that no two slices start together.
+constexpr Duration kMinBurst = 250us;
+constexpr Duration kMaxBurst = 5ms;
+// Up to this many slices start together. Without guests, they need only be due within
+// kMaxBatchDuration, and share the wake-ups of the threads that they pass.
 constexpr int kMaxBatchCount = 8;
 constexpr Duration kMaxBatchDuration = 300us;
 constexpr Duration kPausePollInterval = 10ms;
-// A switchover makes up to three synced writes, and each can wait this long behind copies.
+// A switchover makes up to three synced writes, and each can wait this long behind copies. On a
+// store whose guests' appends take longer, slices may too.
 constexpr Duration kTargetStoreLatency = 8ms;
-// Also bounds the slices that accumulate while the device stalls.
-constexpr Duration kTargetStoreLatencyWithGuests = 2ms;
 
-Duration get_copy_time(uint64_t size_bytes, uint64_t bytes_per_second) {
-  return Duration(1s) * size_bytes / bytes_per_second;
+// The rate is the bottleneck unless slices leave this fraction of it unused.
+constexpr double kMaxUnusedFraction = 0.25;
+constexpr Duration kUsageTimeConstant = 500ms;
+constexpr Duration kIdleDelay = 1s;
+
+Duration get_copy_time(uint64_t size_bytes, double bytes_per_second) {
+  return Duration(std::llround(1e9 * static_cast<double>(size_bytes) / bytes_per_second));
 }
 
 }  // namespace
@@ -49,8 +57,8 @@ void CopyThrottle::change_purpose(const void* fill, proto::FillPurpose purpose) 
 
 void CopyThrottle::refund(uint64_t size_bytes) {
   next_start_time_ -= get_copy_time(size_bytes, get_bytes_per_second());
-  backoff_start_time_ -=
-      get_copy_time(size_bytes, controller_.get_backoff_bytes_per_second(has_waiting_repair()));
+  guaranteed_start_time_ -=
+      get_copy_time(size_bytes, controller_.get_guaranteed_bytes_per_second(has_waiting_repair()));
   schedule_waiters();
 }
 
@@ -64,14 +72,49 @@ std::optional<uint64_t> CopyThrottle::get_limit() const {
   return direction_ == Direction::kReceive ? controller_.get_limit() : std::nullopt;
 }
 
-uint64_t CopyThrottle::get_bytes_per_second() {
-  double permitted_rate = controller_.get_bytes_per_second();
-  if (congestion_ != nullptr)
-    permitted_rate = std::min(permitted_rate, congestion_->get_bytes_per_second(loop_.get_time()));
-  const uint64_t rate = std::max(static_cast<uint64_t>(permitted_rate),
-                                 controller_.get_guaranteed_bytes_per_second(has_waiting_repair()));
+double CopyThrottle::get_permitted_bytes_per_second() const {
+  double rate = controller_.get_last_bytes_per_second();
+  const Instant now = loop_.get_time();
+  if (congestion_ != nullptr && (now <= last_start_time_ + kIdleDelay || get_waiter_count() != 0))
+    rate = std::min(rate, congestion_->get_bytes_per_second(now));
+  return std::max(rate, controller_.get_guaranteed_bytes_per_second(has_waiting_repair()));
+}
+
+double CopyThrottle::get_bytes_per_second() {
+  controller_.update_rates();
+  const double rate = get_permitted_bytes_per_second();
   const uint64_t limit = get_limit().value_or(0);
-  return limit == 0 ? rate : std::min(rate, limit);
+  return limit == 0 ? rate : std::min(rate, static_cast<double>(limit));
+}
+
+std::optional<CopyRateController::Bottleneck> CopyThrottle::get_bottleneck() const {
+  using enum CopyRateController::Bottleneck;
+  const Instant now = loop_.get_time();
+  const bool has_waiters = get_waiter_count() != 0;
+  if (!has_waiters && now > last_start_time_ + kIdleDelay) return std::nullopt;
+  if (get_limit() == 0 && has_waiters && now > last_start_time_ + kIdleDelay) return kLimit;
+  // The store may have completed no request for a long time.
+  const double unused_seconds =
+      unused_seconds_ + convert_to_seconds(std::max<Duration>(now - next_start_time_, 0s));
+  if (unused_seconds > kMaxUnusedFraction * (used_seconds_ + unused_seconds)) return kTransfer;
+  const uint64_t limit = get_limit().value_or(0);
+  if (limit != 0 && static_cast<double>(limit) <= get_permitted_bytes_per_second()) return kLimit;
+  const CopyRates rates = controller_.get_rates();
+  if (congestion_ != nullptr && rates.min_bytes_per_second < rates.max_bytes_per_second &&
+      congestion_->get_bytes_per_second(now) < controller_.get_last_bytes_per_second()) {
+    return kNetworkDelay;
+  }
+  return controller_.get_rate_cause();
+}
+
+void CopyThrottle::record_slot(Duration unused_duration, Instant now) {
+  const bool was_idle = now > last_start_time_ + slot_duration_ + kIdleDelay;
+  const double decay = was_idle ? 0
+                                : std::exp(-convert_to_seconds(now - last_start_time_) /
+                                           convert_to_seconds(kUsageTimeConstant));
+  used_seconds_ = decay * used_seconds_ + convert_to_seconds(slot_duration_);
+  unused_seconds_ = decay * (unused_seconds_ + convert_to_seconds(unused_duration));
+  last_start_time_ = now;
 }
 
 CopyThrottle::Queue* CopyThrottle::choose_queue(Instant now) {
@@ -90,7 +133,7 @@ void CopyThrottle::finish_store_request(Instant start_time) {
   REMORA_CHECK(store_request_count_ > 0);
   const Instant now = loop_.get_time();
   if (now - start_time >
-      (controller_.has_guests(now) ? kTargetStoreLatencyWithGuests : kTargetStoreLatency)) {
+      std::max(kTargetStoreLatency, controller_.get_tolerated_append_latency(now))) {
     store_request_limit_ -= 0.5;
   } else if (store_request_count_ >= store_request_limit_) {
     store_request_limit_ += 0.5;
@@ -108,22 +151,22 @@ void CopyThrottle::schedule_waiters() {
   timer_.start(std::max(next_start_time_ - now, min_delay), [this] { start_waiters(); });
 }
 
-// Beside guests, one slice starts at a time, so that their requests run between any two. Otherwise
-// several share the wake-ups of the threads that they pass.
 void CopyThrottle::start_waiters() {
   const Instant now = loop_.get_time();
-  const int max_count = controller_.has_guests(now) ? 1 : kMaxBatchCount;
-  for (int count = 0; count < max_count; ++count) {
-    if (!start_waiter(now, count == 0 ? now : now + kMaxBatchDuration)) break;
+  const Duration batch_duration = controller_.has_guests(now) ? 0s : kMaxBatchDuration;
+  for (int count = 0; count < kMaxBatchCount; ++count) {
+    if (!start_waiter(now, count == 0 ? now : now + batch_duration)) break;
   }
   schedule_waiters();
 }
 
 bool CopyThrottle::start_waiter(Instant now, Instant max_start_time) {
   const bool is_repair = has_waiting_repair();
-  const uint64_t bytes_per_second = get_bytes_per_second();
-  next_start_time_ = std::max({next_start_time_, now - kMaxBurst, controller_.get_resume_time(),
-                               std::min(controller_.get_backoff_end_time(), backoff_start_time_)});
+  const double bytes_per_second = get_bytes_per_second();
+  const CopyRateController::Pause pause = controller_.get_pause();
+  next_start_time_ = std::max(next_start_time_,
+                              std::min(controller_.get_backoff_end_time(), guaranteed_start_time_));
+  if (now >= pause.start_time) next_start_time_ = std::max(next_start_time_, pause.end_time);
   Queue* const queue = choose_queue(now);
   if (next_start_time_ > max_start_time || queue == nullptr ||
       store_request_count_ >= store_request_limit_) {
@@ -132,10 +175,19 @@ bool CopyThrottle::start_waiter(Instant now, Instant max_start_time) {
   queue->wait_start_time = now;
   Waiter waiter = std::move(queue->waiters.front());
   queue->waiters.pop_front();
-  backoff_start_time_ =
-      next_start_time_ +
-      get_copy_time(waiter.size_bytes, controller_.get_backoff_bytes_per_second(is_repair));
-  next_start_time_ += get_copy_time(waiter.size_bytes, bytes_per_second);
+  slot_duration_ = get_copy_time(waiter.size_bytes, bytes_per_second);
+  const Duration burst =
+      std::max(std::clamp(controller_.get_tolerated_commit_delay(), kMinBurst, kMaxBurst),
+               slot_duration_ / 2);
+  const Instant start_time = std::max(next_start_time_, now - burst);
+  record_slot(start_time - next_start_time_, now);
+  next_start_time_ = start_time + slot_duration_;
+  guaranteed_start_time_ =
+      start_time +
+      get_copy_time(waiter.size_bytes, controller_.get_guaranteed_bytes_per_second(is_repair));
+  // A pause interrupts the slot, so that the stores do not all resume at once.
+  if (start_time < pause.start_time && next_start_time_ >= pause.start_time)
+    next_start_time_ += pause.end_time - pause.start_time;
   controller_.record_copy(waiter.size_bytes, is_repair);
   waiter.start();
   return true;

@@ -16,7 +16,7 @@ class CopyThrottle {
   static constexpr Duration kMaxStarvation = 100ms;
   // Bounds of the slices that the store may read or write at once.
   static constexpr int kMinStoreRequestCount = 1;
-  static constexpr int kMaxStoreRequestCount = 32;
+  static constexpr int kMaxStoreRequestCount = 128;
 
   struct Priority {
     proto::FillPurpose purpose = proto::FILL_PURPOSE_OTHER;
@@ -48,6 +48,10 @@ class CopyThrottle {
   }
   Instant get_time() const { return loop_.get_time(); }
   size_t get_waiter_count() const;
+  // The rate that guests' latency and the network's delay permit. Changes nothing.
+  double get_permitted_bytes_per_second() const;
+  // Absent unless slices are waiting, or have started recently.
+  std::optional<CopyRateController::Bottleneck> get_bottleneck() const;
   // Counts a request to the store until the result, which calls `done`, is called.
   template <class Function>
   auto track_store_request(Function done) {
@@ -74,7 +78,8 @@ class CopyThrottle {
 
   std::optional<uint64_t> get_limit() const;
   bool has_waiting_repair() const { return !queues_[proto::FILL_PURPOSE_REPAIR].waiters.empty(); }
-  uint64_t get_bytes_per_second();
+  double get_bytes_per_second();
+  void record_slot(Duration unused_duration, Instant now);
   // Returns null if nothing may start.
   Queue* choose_queue(Instant now);
   void finish_store_request(Instant start_time);
@@ -89,7 +94,12 @@ class CopyThrottle {
   CongestionController* const congestion_;
   std::array<Queue, proto::FillPurpose_ARRAYSIZE> queues_;  // By purpose.
   Instant next_start_time_;
-  Instant backoff_start_time_;  // Of the next slice at the backoff rate.
+  Instant guaranteed_start_time_;  // Of the next slice at the guaranteed rate.
+  Instant last_start_time_ = Instant::min();
+  Duration slot_duration_{};  // The last slice's size, divided by the rate.
+  // Decaying sums of the time that the rate gave to slices, and of that which none has used.
+  double used_seconds_ = 0;
+  double unused_seconds_ = 0;
   int store_request_count_ = 0;
   double store_request_limit_ = kMinStoreRequestCount;
   Timer timer_;

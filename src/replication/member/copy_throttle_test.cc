@@ -80,9 +80,14 @@ TEST_F(CopyThrottleTest, RepairYieldsToGuestsOnADeviceThatIsSlowerThanTheMinimum
   EXPECT_LT(repair_rate, 25);
 }
 
-TEST_F(CopyThrottleTest, RepairKeepsAQuarterOfTheMinimumRateWhileGuestsHaveABacklog) {
+TEST_F(CopyThrottleTest, RepairKeepsAQuarterOfTheMinimumRateWhileItDelaysGuests) {
   copy_purpose = proto::FILL_PURPOSE_REPAIR;
-  EXPECT_NEAR(measure_steady_rate([](double) { return Duration(100ms); }), 12.5, 3.5);
+  EXPECT_NEAR(measure_steady_rate([](double rate) { return rate > 0 ? 100ms : 40ms; }), 12.5, 0.3);
+}
+
+TEST_F(CopyThrottleTest, DeliversAnEighthOfTheMinimumRateDespiteLongPauses) {
+  EXPECT_NEAR(measure_steady_rate([](double rate) { return rate > 0 ? 100ms : 40ms; }), 6.25, 0.3);
+  EXPECT_EQ(throttle.get_bottleneck(), CopyRateController::Bottleneck::kDeviceLatency);
 }
 
 TEST_F(CopyThrottleTest, KeepsTheQueueOfAnIdleDeviceShort) {
@@ -126,10 +131,10 @@ TEST_F(CopyThrottleTest, KeepsTheQueueOfASharedDeviceShort) {
 TEST_F(CopyThrottleTest, ObeysALimitBelowTheMinimumRate) {
   controller.set_limit(20 * kMiB);
   EXPECT_NEAR(measure_steady_rate({}), 20, 1);
-  EXPECT_EQ(controller.get_bottleneck(), CopyRateController::Bottleneck::kLimit);
+  EXPECT_EQ(throttle.get_bottleneck(), CopyRateController::Bottleneck::kLimit);
   controller.set_limit(std::nullopt);
   EXPECT_NEAR(measure_rate(), kIdleRate, 10);
-  EXPECT_EQ(controller.get_bottleneck(), CopyRateController::Bottleneck::kMaxRate);
+  EXPECT_EQ(throttle.get_bottleneck(), CopyRateController::Bottleneck::kMaxRate);
 }
 
 TEST_F(CopyThrottleTest, ZeroLimitPausesAllButRepairs) {
@@ -200,6 +205,7 @@ TEST_F(CopyThrottleTest, SlowStoreBoundsItsQueueAndTheRateLimit) {
   }
   EXPECT_LT(throttle.get_waiter_count(), 2500);
   EXPECT_LT(controller.get_last_bytes_per_second(), 300 * kMiB);
+  EXPECT_EQ(throttle.get_bottleneck(), CopyRateController::Bottleneck::kTransfer);
 }
 
 TEST_F(CopyThrottleTest, SlowsDownForCommitsWhileTheDeviceIsUnaffected) {
@@ -215,8 +221,17 @@ TEST_F(CopyThrottleTest, KeepsTheMinimumRateAndRecoversWhenGuestsStop) {
   EXPECT_NEAR(measure_rate(), kIdleRate, 10);
 }
 
-TEST_F(CopyThrottleTest, KeepsTheMinimumRateWhileGuestsAreOverloaded) {
-  EXPECT_LT(measure_steady_rate([](double) { return Duration(40ms); }), 60);
+// The pauses take a quarter of the time.
+TEST_F(CopyThrottleTest, GuestsThatAreSlowWithoutCopiesDoNotLowerTheRate) {
+  EXPECT_NEAR(measure_steady_rate([](double) { return Duration(40ms); }), 750, 10);
+}
+
+TEST_F(CopyThrottleTest, RecoversWhenGuestsSlowDownForAnotherCause) {
+  measure_steady_rate([](double) { return Duration(500us); });
+  const auto get_latency = [](double) { return Duration(5ms); };
+  EXPECT_LT(measure_rate(get_latency), 100);
+  measure_rate(get_latency);
+  EXPECT_GT(measure_rate(get_latency), 900);
 }
 
 TEST_F(CopyThrottleTest, HigherPurposesGoFirst) {

@@ -1,43 +1,56 @@
 #include "replication/member/latency_signal.h"
 
 #include <algorithm>
-#include <cmath>
+#include <utility>
 
 namespace remora {
 namespace {
+
+constexpr size_t kMaxSampleCount = 12;
 
 constexpr double kToleratedLateFraction = 0.01;
 // These three are changes of the rate's logarithm in one window. Late requests come in bursts, so
 // without kMaxDecrease one stall would end the copies.
 constexpr double kIncrease = 0.025;
-constexpr double kMaxIncrease = 0.2;
+constexpr double kSlowStartIncrease = 0.2;
 constexpr double kMaxDecrease = 0.35;
-// Stalls that occur without copies too must not lower the rate. Their estimate is noisy.
-constexpr double kReferenceDecreaseMargin = 1.5;
-constexpr double kReferenceDecreaseWeight = 1.0 / 64;
-constexpr double kEmptyWindowIncrease = kIncrease / 10;
-
-// A longer queue outlasts the pauses of the copies, so it would become its own reference.
-constexpr Duration kMaxToleratedLatency = 30ms;
+// A window without requests is little evidence.
+constexpr double kEmptyWindowWeight = 0.1;
 constexpr int kStandingQueueRequestCount = 8;
 
-constexpr double kReferenceWeight = 0.25;  // Of the newest p99.
-// A p99 is taken from at least kMinReferenceWindowCount windows, and from more for a light guest.
-constexpr int kMinReferenceWindowCount = 5;
-constexpr int kMaxReferenceWindowCount = 100;
-constexpr size_t kMinReferenceLatencyCount = 100;
-constexpr size_t kMaxReferenceLatencyCount = 1000;
+// A light guest's sample spans several pauses.
+constexpr size_t kMinSampleLatencyCount = 12;
+constexpr size_t kMaxSampleLatencyCount = 2000;
+constexpr int kMaxSampleWindowCount = 10;
+
+// A guest with one request in flight is active while it waits, hence the factor.
+constexpr Duration kIdleDelay = 600ms;
+constexpr int kIdleLatencyFactor = 2;
 
 }  // namespace
 
-void LatencySignal::record_latency(Duration latency, bool is_reference) {
-  const bool is_late = latency > late_latency_;
-  ++window_request_count_;
-  window_late_count_ += is_late ? 1 : 0;
+void LatencyReference::add_sample(Duration sample) {
+  const Duration lasting_level = samples_.empty() ? sample : std::min(sample, samples_.back());
+  if (samples_.size() == kMaxSampleCount) samples_.pop_front();
+  samples_.push_back(sample);
+  std::vector<Duration> sorted(samples_.begin(), samples_.end());
+  std::ranges::sort(sorted);
+  level_ = std::max(sorted[(sorted.size() - 1) * 3 / 4], lasting_level);
+}
+
+void LatencySignal::record_latency(Duration latency, bool is_reference, Instant now) {
+  idle_time_ = now + kIdleDelay + kIdleLatencyFactor * latency;
+  const bool is_late = latency > late_threshold_;
+  // One stall should cause one decrease, so its other requests do not count.
+  if (is_reference || now - latency >= last_decrease_time_ ||
+      now - last_decrease_time_ > late_threshold_) {
+    ++window_request_count_;
+    window_late_count_ += is_late ? 1 : 0;
+  }
   consecutive_late_count_ =
       is_late ? std::min(consecutive_late_count_ + 1, kStandingQueueRequestCount) : 0;
-  if (is_reference && reference_latencies_.size() < kMaxReferenceLatencyCount)
-    reference_latencies_.push_back(std::max<Duration>(latency, 1us));
+  if (is_reference && sample_latencies_.size() < kMaxSampleLatencyCount)
+    sample_latencies_.push_back(std::max<Duration>(latency, 1us));
 }
 
 bool LatencySignal::has_standing_queue() const {
@@ -45,47 +58,45 @@ bool LatencySignal::has_standing_queue() const {
 }
 
 Duration LatencySignal::get_reference_p99() const {
-  return Duration(reference_log_p99_ ? std::llround(std::exp(*reference_log_p99_)) : 0);
+  return get_sample_count() != 0 || sample_latencies_.empty() ? reference_.get_level()
+                                                              : std::ranges::max(sample_latencies_);
 }
 
-void LatencySignal::start_window(Tolerance tolerance) {
-  late_latency_ = kMaxToleratedLatency;
-  if (reference_log_p99_) {
-    late_latency_ =
-        std::clamp(std::chrono::duration_cast<Duration>(tolerance.slowdown * get_reference_p99()),
-                   tolerance.min_latency, kMaxToleratedLatency);
-  }
-}
-
-double LatencySignal::finish_window(bool is_reference) {
-  if (is_reference && !reference_latencies_.empty()) update_reference();
+LatencySignal::WindowResult LatencySignal::finish_window(bool is_reference, Instant now) {
   const int request_count = std::exchange(window_request_count_, 0);
   const int late_count = std::exchange(window_late_count_, 0);
-  empty_window_count_ =
-      request_count == 0 ? std::min(empty_window_count_ + 1, kIdleWindowCount) : 0;
-  if (request_count == 0)
-    return empty_window_count_ == kIdleWindowCount ? kMaxIncrease : kEmptyWindowIncrease;
-  const double decrease =
-      std::min(kIncrease * late_count / (kToleratedLateFraction * request_count), kMaxDecrease);
-  if (is_reference)
-    reference_decrease_ = std::lerp(reference_decrease_, decrease, kReferenceDecreaseWeight);
-  return std::clamp(kReferenceDecreaseMargin * reference_decrease_, kIncrease, kMaxIncrease) -
-         decrease;
+  if (request_count == 0) return {.log_rate_factor = kEmptyWindowWeight * get_increase()};
+  if (is_reference) {
+    ++sample_window_count_;
+    if (sample_window_count_ < (sample_latencies_.size() < kMinSampleLatencyCount
+                                    ? kMaxSampleWindowCount
+                                    : kReferenceWindowCount)) {
+      return {};
+    }
+    const Duration sample = take_sample();
+    reference_.add_sample(sample);
+    return {.has_timely_sample = sample <= late_threshold_,
+            .has_reference_risen = reference_.get_level() > late_threshold_};
+  }
+  const double decrease = kIncrease * late_count / (kToleratedLateFraction * request_count);
+  if (decrease > kIncrease) {
+    is_slow_start_ = false;
+    last_decrease_time_ = now;
+  }
+  return {.log_rate_factor = get_increase() - std::min(decrease, kMaxDecrease)};
 }
 
-// The mean of logarithms ignores a rare stall, which would otherwise excuse any copy for seconds.
-void LatencySignal::update_reference() {
-  ++reference_window_count_;
-  const bool is_sample_complete = reference_window_count_ >= kMaxReferenceWindowCount ||
-                                  (reference_window_count_ >= kMinReferenceWindowCount &&
-                                   reference_latencies_.size() >= kMinReferenceLatencyCount);
-  if (reference_log_p99_ && !is_sample_complete) return;
-  const auto p99 = reference_latencies_.begin() + (std::ssize(reference_latencies_) * 99 / 100);
-  std::ranges::nth_element(reference_latencies_, p99);
-  const double log_p99 = std::log(p99->count());
-  reference_log_p99_ = std::lerp(reference_log_p99_.value_or(log_p99), log_p99, kReferenceWeight);
-  reference_latencies_.clear();
-  reference_window_count_ = 0;
+double LatencySignal::get_increase() const {
+  return is_slow_start_ ? kSlowStartIncrease : kIncrease;
+}
+
+Duration LatencySignal::take_sample() {
+  const auto p99 = sample_latencies_.begin() + (std::ssize(sample_latencies_) * 99 / 100);
+  std::ranges::nth_element(sample_latencies_, p99);
+  const Duration sample = *p99;
+  sample_latencies_.clear();
+  sample_window_count_ = 0;
+  return sample;
 }
 
 }  // namespace remora

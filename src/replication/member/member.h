@@ -27,7 +27,7 @@ struct MemberContext {
   CopyRateController copy_rate;
   StoreContinuity continuity{};
   SharingDetector sharing{};
-  CongestionController congestion{copy_rate.get_rates()};
+  CongestionController congestion{copy_rate};
   CopyThrottle receive_throttle{host.loop, copy_rate, CopyThrottle::Direction::kReceive,
                                 &congestion};
   CopyThrottle send_throttle{host.loop, copy_rate, CopyThrottle::Direction::kSend};

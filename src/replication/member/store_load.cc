@@ -3,15 +3,11 @@
 namespace remora {
 namespace {
 
-// A store that has neither copied for this long, nor has a waiting slice, is not copying.
-constexpr Duration kCopyIdleDelay = 1s;
-
-proto::CopyBottleneck find_copy_bottleneck(const MemberContext& context, Instant now) {
-  if (context.copy_rate.get_last_copy_time() + kCopyIdleDelay < now &&
-      context.receive_throttle.get_waiter_count() + context.send_throttle.get_waiter_count() == 0) {
-    return proto::COPY_BOTTLENECK_NONE;
-  }
-  switch (context.copy_rate.get_bottleneck()) {
+proto::CopyBottleneck find_copy_bottleneck(const MemberContext& context) {
+  auto bottleneck = context.receive_throttle.get_bottleneck();
+  if (!bottleneck) bottleneck = context.send_throttle.get_bottleneck();
+  if (!bottleneck) return proto::COPY_BOTTLENECK_NONE;
+  switch (*bottleneck) {
     using enum CopyRateController::Bottleneck;
     case kTransfer:
       break;
@@ -19,6 +15,8 @@ proto::CopyBottleneck find_copy_bottleneck(const MemberContext& context, Instant
       return proto::COPY_BOTTLENECK_STORE_LATENCY;
     case kCommitLatency:
       return proto::COPY_BOTTLENECK_COMMIT_LATENCY;
+    case kNetworkDelay:
+      return proto::COPY_BOTTLENECK_NETWORK_DELAY;
     case kMaxRate:
       return proto::COPY_BOTTLENECK_MAX_RATE;
     case kLimit:
@@ -34,7 +32,7 @@ proto::StoreLoad describe_store_load(const MemberContext& context) {
   proto::StoreLoad load;
   *load.mutable_write_latency() = context.write_latency.make_summary(now);
   *load.mutable_read_latency() = context.read_latency.make_summary(now);
-  load.set_copy_bottleneck(find_copy_bottleneck(context, now));
+  load.set_copy_bottleneck(find_copy_bottleneck(context));
   return load;
 }
 
