@@ -16,6 +16,8 @@ namespace {
 
 // One such heartbeat is normal: a booting store reads the record while a seal is in flight.
 constexpr int kOutdatedHeartbeatWarningCount = 10;
+// A call's timeout cancels nothing here, so a hung device would otherwise collect them without end.
+constexpr int kMaxPendingReplyCount = 256;
 
 // See ReadQuery::marks_unwritten.
 Buffer append_unwritten_mask(const BlockData& blocks) {
@@ -419,8 +421,14 @@ ReplicaReport Member::make_report() const {
 
 template <class Message>
 void Member::reply_when_durable(Message message, rpc::Responder responder) {
+  if (pending_reply_count_ == kMaxPendingReplyCount) {
+    return responder.fail(absl::UnavailableError(
+        fmt::format("{} earlier replies still wait for the store's device", pending_reply_count_)));
+  }
+  ++pending_reply_count_;
   replica_.flush(lifetime_.guard([this, message = std::move(message),
                                   responder = std::move(responder)](IoError error) mutable {
+    --pending_reply_count_;
     if (error != IoError::kNone) return responder.fail(convert_to_status(error));
     context_.record_acknowledgement();
     responder.reply(message);

@@ -100,6 +100,7 @@ class Member {
   Epoch commit_epoch_;  // Of the last commit point in this boot.
   Sequence trimmed_through_;
   int outdated_heartbeat_count_ = 0;  // Consecutive ones.
+  int pending_reply_count_ = 0;       // Of reply_when_durable().
   SlotPool<rpc::Responder> pending_appends_;
   RequestRateMeter request_rate_;
   FillSource fill_source_;
