@@ -12,7 +12,10 @@ Independent model testers **found** G104 and G149. The project's documents admit
 A salvage knows only its 4 MiB chunks beforehand, and a chain of exports its 64 KiB clusters. Those bounds can be 1,024 and 16 times the data, and the exact size costs a pass over
 the source. So the creation asks with the bound, and counts only if that is refused.
 
-**Open:** hosts do not report which part of a copy its snapshots share. So the blocks written since a target's last snapshot count as kept, although a restore frees them.
+Hosts do not report which part of a copy its snapshots share, so the placement service counts all of it as kept. A refused restore therefore lists the blocks written since the
+last snapshot, which it will free, and asks again.
+
+**Open:** a hypervisor's certificate may not list them. A repeated incremental receive also counts the blocks that its rollback has rewritten, because the stream's blocks are not known beforehand.
 
 **Tests:** `test_incremental_that_fits_only_without_its_base_is_refused`, `test_salvage_to_a_volume_is_refused_only_if_its_data_does_not_fit`,
-`test_command_on_another_machine_fails_before_it_reads_the_export`.
+`test_restore_needs_no_space_for_the_content_that_it_discards`, `test_command_on_another_machine_fails_before_it_reads_the_export`.

@@ -48,10 +48,8 @@ absl::StatusOr<proto::Snapshot> find_stream_base(const proto::VolumeRecord& reco
 }
 
 absl::Status check_is_unmodified(const proto::VolumeRecord& record, const proto::Snapshot& base) {
-  const bool is_rolled_back = record.last_rollback_snapshot_id() == base.id();
   if (!record.is_importing() &&
-      record.last_write_sequence() <=
-          (is_rolled_back ? record.last_rollback_sequence() : base.sequence()))
+      record.last_write_sequence() <= metadata::get_last_matching_sequence(record, base))
     return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("volume '{}' has been modified since the stream's base; `volume rollback {}` "

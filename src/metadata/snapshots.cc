@@ -77,6 +77,12 @@ uint64_t compute_reserved_bytes(const proto::VolumeRecord& record) {
   return reserved_bytes;
 }
 
+uint64_t get_last_matching_sequence(const proto::VolumeRecord& record,
+                                    const proto::Snapshot& snapshot) {
+  return record.last_rollback_snapshot_id() == snapshot.id() ? record.last_rollback_sequence()
+                                                             : snapshot.sequence();
+}
+
 absl::Status check_snapshot_is_detached(const proto::VolumeRecord& record,
                                         const proto::Snapshot& snapshot) {
   if (snapshot.attached_hosts().empty()) return absl::OkStatus();

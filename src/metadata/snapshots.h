@@ -36,6 +36,9 @@ bool has_same_snapshots(const proto::VolumeRecord& first, const proto::VolumeRec
 
 // Returns the data of one copy once the guest has overwritten every block after every snapshot.
 uint64_t compute_reserved_bytes(const proto::VolumeRecord& record);
+// Returns the last sequence at which the volume is known to have had the content of `snapshot`.
+uint64_t get_last_matching_sequence(const proto::VolumeRecord& record,
+                                    const proto::Snapshot& snapshot);
 
 absl::Status check_snapshot_is_detached(const proto::VolumeRecord& record,
                                         const proto::Snapshot& snapshot);

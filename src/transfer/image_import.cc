@@ -111,14 +111,13 @@ absl::StatusOr<ImportResult> restore_image(PlacementClient& client,
     return source->data_bytes;
   };
   const auto write_volume = [&](const std::string& uri, uint64_t /*transfer_id*/) -> absl::Status {
-    REMORA_RETURN_IF_ERROR(volume.ok() ? zero_volume(uri, arguments.name)
-                                       : verify_source().status());
+    if (!volume.ok()) REMORA_RETURN_IF_ERROR(verify_source().status());
     return source ? copy_export_to_zeroed_volume(arguments, *source, uri)
                   : copy_to_zeroed_volume("Restoring", arguments, image, uri);
   };
   REMORA_RETURN_IF_ERROR(volume.ok()
                              ? modify_content(client, arguments, *volume, image.size_bytes,
-                                              verify_source, write_volume)
+                                              verify_source, /*zeroes_volume=*/true, write_volume)
                              : import_content(client, arguments,
                                               {image.size_bytes, image.data_bytes, verify_source},
                                               write_volume));

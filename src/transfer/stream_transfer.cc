@@ -86,11 +86,8 @@ class Receiver {
       if (is_unfinished_target(attached)) return get_data_bytes();
       return absl::AlreadyExistsError(fmt::format("volume '{}' already exists", target_.name));
     };
-    const auto write_volume = [&](const std::string& uri, uint64_t transfer_id) -> absl::Status {
-      REMORA_RETURN_IF_ERROR(zero_volume(uri, target_.name));
-      return write_snapshot(uri, transfer_id);
-    };
-    return modify_content(client_, target_, volume, header_.size_bytes, check_volume, write_volume);
+    return modify_content(client_, target_, volume, header_.size_bytes, check_volume,
+                          /*zeroes_volume=*/true, std::bind_front(&Receiver::write_snapshot, this));
   }
 
   // Reads the whole stream, because its sender fails otherwise.
@@ -117,8 +114,9 @@ class Receiver {
       REMORA_RETURN_IF_ERROR(check_snapshot_fits(attached_record.attachment().transfer_id()));
       return get_data_bytes();
     };
-    absl::Status status = modify_content(client_, target_, volume, header_.size_bytes, check_volume,
-                                         std::bind_front(&Receiver::write_snapshot, this));
+    absl::Status status =
+        modify_content(client_, target_, volume, header_.size_bytes, check_volume,
+                       /*zeroes_volume=*/false, std::bind_front(&Receiver::write_snapshot, this));
     if (needs_rollback_ && !is_interrupted() && roll_back_import(client_, base_name).ok()) {
       print_diagnostic(fmt::format("remora: volume {} has the content of snapshot {} again",
                                    target_.name, base.name()));

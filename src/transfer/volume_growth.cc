@@ -2,6 +2,7 @@
 
 #include "client/cluster_access.h"
 #include "metadata/clones.h"
+#include "metadata/snapshots.h"
 #include "transfer/volume_transfer.h"
 
 namespace remora {
@@ -21,6 +22,24 @@ absl::StatusOr<VolumeState> read_volume_state(PlacementClient& client, const std
 }
 
 }  // namespace
+
+absl::StatusOr<uint64_t> count_unshared_bytes(PlacementClient& client,
+                                              const std::string& volume_name) {
+  REMORA_ASSIGN_OR_RETURN(const auto volume, read_volume_state(client, volume_name));
+  if (volume.record.snapshots().empty()) return 0;
+  metadata::Ancestors layers;
+  proto::Ancestor& base = *layers.Add() =
+      metadata::make_ancestor(volume.record, *volume.record.snapshots().rbegin());
+  base.set_size_bytes(volume.record.size_bytes());
+  uint64_t block_count = 0;
+  const auto count_blocks = [&](BlockIndex, const BlockListing& listing) {
+    for (const BlockRun& run : listing.runs) block_count += run.is_zero ? 0 : run.block_count;
+    return absl::OkStatus();
+  };
+  REMORA_RETURN_IF_ERROR(backup::SnapshotImage(*volume.access, layers)
+                             .list_later_blocks(base, volume.commit_point, count_blocks));
+  return block_count * kBlockBytes;
+}
 
 absl::StatusOr<uint64_t> count_rollback_bytes(PlacementClient& client,
                                               const proto::SnapshotName& snapshot) {
@@ -44,7 +63,10 @@ absl::StatusOr<uint64_t> count_rollback_bytes(PlacementClient& client,
     replaced_count += replaced;
     return absl::OkStatus();
   };
-  REMORA_RETURN_IF_ERROR(image.list_later_blocks(layers[0], volume.commit_point, count_blocks));
+  proto::Ancestor base = layers[0];
+  base.set_sequence(metadata::get_last_matching_sequence(
+      volume.record, *metadata::find_snapshot(volume.record, base.snapshot_id())));
+  REMORA_RETURN_IF_ERROR(image.list_later_blocks(base, volume.commit_point, count_blocks));
   // A full store also refuses a write that replaces a block.
   return std::max(added_count, std::min<uint64_t>(replaced_count, 1)) * kBlockBytes;
 }

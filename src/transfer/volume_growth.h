@@ -1,5 +1,5 @@
-// The most data that a rollback or a flatten adds to one copy of its volume. These list the blocks
-// on the hosts, so a command calls them only if the placement service's bound does not fit.
+// How a rollback, flatten or restore changes the size of one copy of its volume. These list the
+// blocks on the hosts, so a command calls them only if the placement service's bound does not fit.
 #pragma once
 
 #include "client/placement_client.h"
@@ -7,7 +7,12 @@
 
 namespace remora {
 
-// The volume has no writer. The result is zero only if the rollback writes no data.
+// Returns the data that was written since the last snapshot, which a restore's discard frees. Zero
+// without a snapshot, when the placement service knows that all data is freed.
+absl::StatusOr<uint64_t> count_unshared_bytes(PlacementClient& client,
+                                              const std::string& volume_name);
+// These return the most data that is added. The volume of a rollback has no writer, and its result
+// is zero only if the rollback writes no data.
 absl::StatusOr<uint64_t> count_rollback_bytes(PlacementClient& client,
                                               const proto::SnapshotName& snapshot);
 absl::StatusOr<uint64_t> count_flatten_bytes(PlacementClient& client,

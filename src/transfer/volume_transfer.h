@@ -38,12 +38,12 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
 // The same for the existing, detached `volume`, which grows to `size_bytes`. A failure of
 // `write_volume` leaves it importing. `verify_source` runs while it is attached but unchanged, so
 // that no later command or guest can write to it without invalidating this transfer. It returns the
-// bytes of data, or zero if they are unknown.
+// bytes of data, or zero if they are unknown. With `zeroes_volume`, all earlier content is
+// discarded.
 absl::Status modify_content(PlacementClient& client, const ImageArguments& arguments,
                             const proto::VolumeStatus& volume, uint64_t size_bytes,
                             absl::FunctionRef<absl::StatusOr<uint64_t>()> verify_source,
-                            ContentWriter write_volume);
-absl::Status zero_volume(const std::string& uri, const std::string& name);
+                            bool zeroes_volume, ContentWriter write_volume);
 absl::StatusOr<proto::VolumeStatus> get_volume_status(PlacementClient& client,
                                                       const std::string& name);
 

@@ -94,11 +94,15 @@ def test_overwrites_continue_beside_a_volume_that_has_filled_the_stores(cluster,
         neighbour.check_content()
 
 
+def wait_for_live_bytes(cluster, min_bytes):
+    wait_until(lambda: cluster.run("host list")["hosts"],
+               lambda hosts: all(host["live_bytes"] >= min_bytes for host in hosts), "the reports")
+
+
 def create_snapshot_of_half_a_store(cluster):
     guest = create_filled_guest(cluster, 140 * MIB)
     cluster.run("snapshot create db@s")
-    wait_until(lambda: cluster.run("host list")["hosts"],
-               lambda hosts: all(host["live_bytes"] >= 140 * MIB for host in hosts), "the reports")
+    wait_for_live_bytes(cluster, 140 * MIB)
     return guest
 
 
@@ -134,3 +138,17 @@ def test_flatten_is_refused_only_if_its_blocks_do_not_fit(cluster):
     guest.volume.run("flatten")
     guest.check_content()
     assert not cluster.run("events --action 'volume export'")["events"]
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_restore_needs_no_space_for_the_content_that_it_discards(cluster, tmp_path):
+    guest = Guest(Volume(cluster, "db", 140 * MIB))
+    guest.write(0, MIB)
+    cluster.run("snapshot create db@s")
+    guest.fill()
+    guest.volume.run("export", f"{tmp_path}/db.qcow2")
+    guest.volume.run("detach")
+    wait_for_live_bytes(cluster, 140 * MIB)
+    guest.volume.run("restore", f"{tmp_path}/db.qcow2 --host host0 --overwrite")
+    guest.connect(guest.volume.attach("host0"))
+    guest.check_content()

@@ -227,3 +227,16 @@ def test_salvage_copies_a_snapshot_and_reports_its_damage(cluster, tmp_path):
     is_equal = [(tmp_path / name).read_bytes() for name in ("s0", "s1")] == [
         content[:BLOCK_BYTES] + bytes(BLOCK_BYTES) + content[2 * BLOCK_BYTES:], later_content]
     assert is_equal
+
+
+def test_repeated_rollback_rewrites_only_the_later_changes(cluster):
+    guest = create_filled_guest(cluster, 8 * MIB)
+    cluster.run("snapshot create db@s")
+    content = guest.expected.copy()
+    for offset, length in ((0, 4 * MIB), (3 * MIB, 2 * MIB), (0, 0), (0, BLOCK_BYTES)):
+        guest.write(offset, length)
+        guest.volume.run("detach")
+        assert cluster.run("volume rollback db@s")["rewritten_bytes"] == length
+        guest.connect(guest.volume.attach("host0"))
+        guest.expected = content.copy()
+        guest.check_content()

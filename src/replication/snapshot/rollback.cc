@@ -1,5 +1,6 @@
 #include "replication/snapshot/rollback.h"
 
+#include "metadata/snapshots.h"
 #include "replication/protocol/wire.h"
 
 namespace remora {
@@ -12,6 +13,13 @@ BlockIndex get_end_block(uint64_t size_bytes) {
   return BlockIndex(divide_rounding_up(size_bytes, kBlockBytes));
 }
 
+std::unique_ptr<MemberSnapshotReader> open_change_reader(const HostContext& host,
+                                                         const proto::VolumeRecord& record,
+                                                         proto::Snapshot snapshot) {
+  snapshot.set_sequence(metadata::get_last_matching_sequence(record, snapshot));
+  return open_member_reader(host, record, snapshot);
+}
+
 }  // namespace
 
 Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
@@ -21,7 +29,7 @@ Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::Vo
       commit_point_(commit_point),
       snapshot_end_block_(get_end_block(snapshot.size_bytes())),
       end_block_(get_end_block(device.get_size_bytes())),
-      changes_(open_member_reader(host, record, snapshot)),
+      changes_(open_change_reader(host, record, snapshot)),
       content_(open_content_reader(host, record, snapshot)),
       wait_timer_(host.loop),
       loop_(host.loop) {}

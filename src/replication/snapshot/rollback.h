@@ -7,8 +7,9 @@
 
 namespace remora {
 
-// Writes a snapshot's content to each block that was written after it. These are ordinary writes,
-// so later snapshots stay intact, and an interrupted rollback can be repeated.
+// Writes a snapshot's content to each block that was written after it, or after the last rollback
+// if that was to the same snapshot. These are ordinary writes, so later snapshots stay intact, and
+// an interrupted rollback can be repeated.
 class Rollback {
  public:
   // `device` is the volume of `record`. It has no write after `commit_point`, and no other writer.

@@ -1,0 +1,8 @@
+# P35: a repeated rollback rewrote what earlier ones had restored
+
+- **Found by** an independent model tester.
+- **Symptom:** each rollback to one snapshot rewrote every block that had ever changed since it, so a test VM's reset grew slower.
+- **Cause:** it listed every version above the snapshot's, and a rollback's own writes have such versions.
+- **Fix:** if the last finished rollback was to the same snapshot, it lists the versions above that one's end. The record already had that sequence, for `snapshot receive`.
+- **Open:** the record has no progress of an interrupted rollback, and only the last finished one. So an interrupted one starts again, and alternating between two snapshots rewrites all of their changes.
+- **Test:** `test_repeated_rollback_rewrites_only_the_later_changes`.
