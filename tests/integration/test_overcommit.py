@@ -4,6 +4,7 @@ import json
 import random
 import re
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -13,6 +14,7 @@ from tests.integration.test_metrics import wait_for_values
 from tests.integration.test_space import write_until_stalled
 from tests.support.cluster import KIB, MIB, CommandError
 from tests.support.guest import Guest, create_filled_guest, is_command_complete, run_tool
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -152,3 +154,15 @@ def test_restore_needs_no_space_for_the_content_that_it_discards(cluster, tmp_pa
     guest.volume.run("restore", f"{tmp_path}/db.qcow2 --host host0 --overwrite")
     guest.connect(guest.volume.attach("host0"))
     guest.check_content()
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_deep_clone_starts_no_flatten_that_does_not_fit(cluster):
+    create_snapshot_of_half_a_store(cluster)
+    parent = "db"
+    for depth in range(1, 5):
+        cluster.run(f"volume clone {parent}@s clone{depth}")
+        parent = f"clone{depth}"
+        cluster.run(f"snapshot create {parent}@s")
+    with expect_bug("G103"), suppress(CommandError):
+        assert not cluster.run(f"volume clone {parent}@s deep")["is_flattening"]
