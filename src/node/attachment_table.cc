@@ -312,7 +312,9 @@ void AttachmentTable::admit_read(const Attachment& attachment, const RemoteRead&
         [&entry, start = std::move(start)]() mutable { start(*entry.attachment->get_owner()); });
   };
   if (!entry.guest_export) return await_writes();
+  if (read.expedites_writes) entry.device->start_expediting();
   entry.guest_export->await_barriers([&entry, read, next = std::move(await_writes)]() mutable {
+    if (read.expedites_writes) entry.device->stop_expediting();
     read.is_charged ? entry.device->admit_read(read.size_bytes, std::move(next)) : next();
   });
 }

@@ -54,6 +54,8 @@ class AttachmentTable {
     uint64_t offset_bytes = 0;
     uint64_t size_bytes = kMaxVolumeBytes;
     bool is_charged = false;  // To the volume's I/O limits.
+    // The writes of closed connections, which it waits for, pass ahead of those limits.
+    bool expedites_writes = true;
   };
   // Runs `start`, possibly at once, when the guest's own read would reach the attachment's serving
   // owner. Drops it if there is none by then.

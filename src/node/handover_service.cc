@@ -60,8 +60,10 @@ void forward_read(AttachmentTable& attachments, const proto::ForwardedReadReques
   const auto query = ReadQuery::decode(view_text(request.query()), source->get_chunk_count());
   if (!query.ok()) return responder.fail(query.status());
   attachments.admit_read(*attachments.find_attachment(AttachmentId(request.source_id())),
-                         {query->first_block.value() * kBlockBytes,
-                          query->block_count * kBlockBytes, query->kind == ReadKind::kData},
+                         {.offset_bytes = query->first_block.value() * kBlockBytes,
+                          .size_bytes = query->block_count * kBlockBytes,
+                          .is_charged = query->kind == ReadKind::kData,
+                          .expedites_writes = false},
                          [successor_id = request.successor_id(), query = *query,
                           responder = std::move(responder)](Owner& owner) mutable {
                            read_for_successor(owner, successor_id, query, std::move(responder));

@@ -20,18 +20,48 @@ void ThrottledDevice::set_limits(const proto::IoLimits& limits) {
   if (timer_.is_running()) timer_.start(Duration::zero(), [this] { start_waiting_requests(); });
 }
 
+// Calls start(Completion).
 template <class Function>
-void ThrottledDevice::submit_request(bool is_write, uint64_t cost_bytes, Function start) {
-  if (!has_started_(is_write) || (waiting_requests_.empty() && try_admit(cost_bytes)))
-    return start();
+void ThrottledDevice::submit_request(bool is_write, uint64_t cost_bytes, Completion done,
+                                     Function start) {
+  if (!has_started_(is_write)) {
+    return start([this, cost_bytes, done = std::move(done)](IoError error) mutable {
+      if (error == IoError::kNone) charge_request(cost_bytes, loop_.get_time());
+      done(error);
+    });
+  }
+  start_when_admitted(cost_bytes, [start = std::move(start), done = std::move(done)]() mutable {
+    start(std::move(done));
+  });
+}
+
+template <class Function>
+void ThrottledDevice::start_when_admitted(uint64_t cost_bytes, Function start) {
+  if (waiting_requests_.empty() && try_admit(cost_bytes)) return start();
   waiting_requests_.push_back({cost_bytes, std::move(start)});
   schedule_pause_check();
 }
 
+void ThrottledDevice::charge_request(uint64_t cost_bytes, Instant now) {
+  operations_.charge(1, now);
+  bytes_.charge(cost_bytes, now);
+}
+
+MigrationPause ThrottledDevice::poll_pause() {
+  if (expediting_caller_count_ > 0) return MigrationPause::kStarted;
+  return get_pause_ ? get_pause_() : MigrationPause::kNotExpected;
+}
+
+void ThrottledDevice::start_expediting() {
+  ++expediting_caller_count_;
+  pause_timer_.cancel();
+  schedule_pause_check();
+}
+
 void ThrottledDevice::schedule_pause_check() {
-  if (!get_pause_ || waiting_requests_.empty() || pause_timer_.is_running()) return;
-  pause_timer_.start(get_pause_() == MigrationPause::kNotExpected ? 100ms : 1ms, [this] {
-    get_pause_() == MigrationPause::kStarted ? expedite_requests() : schedule_pause_check();
+  if (waiting_requests_.empty() || pause_timer_.is_running()) return;
+  pause_timer_.start(poll_pause() == MigrationPause::kNotExpected ? 100ms : 1ms, [this] {
+    poll_pause() == MigrationPause::kStarted ? expedite_requests() : schedule_pause_check();
   });
 }
 
@@ -45,8 +75,7 @@ bool ThrottledDevice::try_admit(uint64_t cost_bytes) {
     return false;
   }
   expedited_count_ = expedited_bytes_ = 0;
-  operations_.charge(1, now);
-  bytes_.charge(cost_bytes, now);
+  charge_request(cost_bytes, now);
   return true;
 }
 
@@ -65,8 +94,7 @@ void ThrottledDevice::expedite_requests() {
     waiting_requests_.pop_front();
     ++expedited_count_;
     expedited_bytes_ += request.cost_bytes;
-    operations_.charge(1, loop_.get_time());
-    bytes_.charge(request.cost_bytes, loop_.get_time());
+    charge_request(request.cost_bytes, loop_.get_time());
     request.start();
   }
   forward_abandoned_writes();
@@ -90,37 +118,37 @@ void ThrottledDevice::forward_abandoned_writes() {
 }
 
 void ThrottledDevice::admit_read(uint64_t size_bytes, Callback<void()> start) {
-  submit_request(/*is_write=*/false, size_bytes, std::move(start));
+  start_when_admitted(size_bytes, std::move(start));
 }
 
 void ThrottledDevice::read(uint64_t offset_bytes, Buffer destination, Completion done) {
   const uint64_t size_bytes = destination.size();
   submit_request(
-      /*is_write=*/false, size_bytes,
-      [this, offset_bytes, destination = std::move(destination), done = std::move(done)]() mutable {
+      /*is_write=*/false, size_bytes, std::move(done),
+      [this, offset_bytes, destination = std::move(destination)](Completion done) mutable {
         device_.read(offset_bytes, std::move(destination), std::move(done));
       });
 }
 
 void ThrottledDevice::write(uint64_t offset_bytes, Buffer data, Completion done) {
   const uint64_t size_bytes = data.size();
-  submit_request(/*is_write=*/true, size_bytes,
-                 [this, offset_bytes, data = std::move(data), done = std::move(done)]() mutable {
+  submit_request(/*is_write=*/true, size_bytes, std::move(done),
+                 [this, offset_bytes, data = std::move(data)](Completion done) mutable {
                    device_.write(offset_bytes, std::move(data), std::move(done));
                  });
 }
 
 void ThrottledDevice::write_zeroes(uint64_t offset_bytes, uint64_t size_bytes, Completion done) {
-  submit_request(/*is_write=*/true, 0,
-                 [this, offset_bytes, size_bytes, done = std::move(done)]() mutable {
+  submit_request(/*is_write=*/true, 0, std::move(done),
+                 [this, offset_bytes, size_bytes](Completion done) mutable {
                    device_.write_zeroes(offset_bytes, size_bytes, std::move(done));
                  });
 }
 
 void ThrottledDevice::write_with_progress(TrackedWrite request, Completion done) {
   const uint64_t cost_bytes = request.data.size();
-  submit_request(/*is_write=*/true, cost_bytes,
-                 [this, request = std::move(request), done = std::move(done)]() mutable {
+  submit_request(/*is_write=*/true, cost_bytes, std::move(done),
+                 [this, request = std::move(request)](Completion done) mutable {
                    device_.write_with_progress(std::move(request), std::move(done));
                  });
 }

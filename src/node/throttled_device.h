@@ -22,14 +22,18 @@ class ThrottledDevice final : public BlockDevice {
   static constexpr uint64_t kMaxExpeditedCount = 4096;
   static constexpr uint64_t kMaxExpeditedBytes = 256 * kMiB;
 
-  // `device` outlives this object. Requests pass without a charge until has_started() returns true,
+  // `device` outlives this object. Requests pass at once until has_started() returns true,
   // so that an attachment gets all the writes that are repeated after a restart before it serves,
-  // and a destination can drop those of a client that disconnects.
+  // and a destination can drop those of a client that disconnects. They are charged when they
+  // succeed, so the frontends' limits on the requests in flight bound their debt.
   ThrottledDevice(EventLoop& loop, BlockDevice& device, Callback<bool(bool is_write)> has_started)
       : loop_(loop), device_(device), has_started_(std::move(has_started)), timer_(loop) {}
 
   // `get_pause` is polled while requests wait. kStarted has the effect of expedite_requests().
   void set_pause_query(Callback<MigrationPause()> get_pause) { get_pause_ = std::move(get_pause); }
+  // Between these calls, which may nest, the device behaves as during MigrationPause::kStarted.
+  void start_expediting();
+  void stop_expediting() { --expediting_caller_count_; }
   // Also applies to the requests that wait.
   void set_limits(const proto::IoLimits& limits);
   // Runs `start` when a read of `size_bytes` would be passed on, and charges for one.
@@ -72,7 +76,11 @@ class ThrottledDevice final : public BlockDevice {
   };
 
   template <class Function>
-  void submit_request(bool is_write, uint64_t cost_bytes, Function start);
+  void submit_request(bool is_write, uint64_t cost_bytes, Completion done, Function start);
+  template <class Function>
+  void start_when_admitted(uint64_t cost_bytes, Function start);
+  void charge_request(uint64_t cost_bytes, Instant now);
+  MigrationPause poll_pause();
   Instant get_ready_time() const { return std::max(operations_.ready_time, bytes_.ready_time); }
   bool try_admit(uint64_t cost_bytes);
   void start_waiting_requests();
@@ -87,6 +95,7 @@ class ThrottledDevice final : public BlockDevice {
   Bucket bytes_;
   uint64_t expedited_count_ = 0;  // These two are zero once the limits have covered the requests.
   uint64_t expedited_bytes_ = 0;
+  int expediting_caller_count_ = 0;
   std::deque<Request> waiting_requests_;
   std::vector<AbandonedWrite> abandoned_writes_;
   Timer timer_;

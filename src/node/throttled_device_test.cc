@@ -17,14 +17,16 @@ class RecordingDevice final : public BlockDevice {
   void write(uint64_t offset_bytes, Buffer /*data*/, Completion /*done*/) override {
     offsets.push_back(offset_bytes);
   }
-  void write_zeroes(uint64_t offset_bytes, uint64_t /*size_bytes*/, Completion /*done*/) override {
+  void write_zeroes(uint64_t offset_bytes, uint64_t /*size_bytes*/, Completion done) override {
     offsets.push_back(offset_bytes);
+    zeroing_completions.push_back(std::move(done));
   }
   void get_extents(uint64_t /*offset_bytes*/, uint64_t /*size_bytes*/,
                    ExtentsCompletion /*done*/) override {}
   void handle_guest_event(GuestEvent /*event*/) override {}
 
   std::vector<uint64_t> offsets;
+  std::vector<Completion> zeroing_completions;
 };
 
 class ThrottledDeviceTest : public testing::Test {
@@ -43,12 +45,21 @@ class ThrottledDeviceTest : public testing::Test {
                      : throttled.write(next_offset, buffer, {});
     }
   }
+  void complete_writes_from_before_the_start(int count, IoError result) {
+    has_started = false;
+    for (int index = 0; index < count; ++index)
+      throttled.write_zeroes(0, kSectorBytes, [=](IoError error) { EXPECT_EQ(error, result); });
+    EXPECT_EQ(count_started(), count);
+    has_started = true;
+    for (BlockDevice::Completion& done : device.zeroing_completions) done(result);
+  }
   double count_started() const { return static_cast<double>(device.offsets.size()); }
 
   sim::Scheduler scheduler{1};
   sim::Process process{scheduler, "host"};
   RecordingDevice device;
-  ThrottledDevice throttled{process, device, [](bool /*is_write*/) { return true; }};
+  bool has_started = true;
+  ThrottledDevice throttled{process, device, [this](bool /*is_write*/) { return has_started; }};
   uint64_t next_offset = 0;
 };
 
@@ -101,6 +112,41 @@ TEST_F(ThrottledDeviceTest, RepeatedStopsExpediteABoundedSizeUntilTheLimitHasCov
   throttled.expedite_requests();
   EXPECT_EQ(count_started(), 2 * (1 + kRequestCount));
   EXPECT_TRUE(std::ranges::is_sorted(device.offsets));
+}
+
+TEST_F(ThrottledDeviceTest, WritesBeforeTheStartPassAtOnceAndDelayLaterOnes) {
+  set_limits(100, 0);
+  complete_writes_from_before_the_start(200, IoError::kNone);
+  submit_requests(1, kSectorBytes);
+  scheduler.run_for(1500ms);
+  EXPECT_EQ(count_started(), 200);
+  scheduler.run_for(1s);
+  EXPECT_EQ(count_started(), 201);
+}
+
+TEST_F(ThrottledDeviceTest, RejectedWritesBeforeTheStartAreNotCharged) {
+  set_limits(100, 0);
+  complete_writes_from_before_the_start(10000, IoError::kNotOwner);
+  submit_requests(1, kSectorBytes);
+  EXPECT_EQ(count_started(), 10001);
+}
+
+TEST_F(ThrottledDeviceTest, ExpeditesLaterRequestsUntilItsCallerStops) {
+  set_limits(1, 0);
+  submit_requests(10, kSectorBytes);
+  throttled.start_expediting();
+  throttled.stop_expediting();
+  scheduler.run_for(2ms);
+  EXPECT_EQ(count_started(), 1);
+  throttled.start_expediting();
+  scheduler.run_for(2ms);
+  submit_requests(10, kSectorBytes);
+  scheduler.run_for(2ms);
+  EXPECT_EQ(count_started(), 20);
+  throttled.stop_expediting();
+  submit_requests(1, kSectorBytes);
+  scheduler.run_for(15s);
+  EXPECT_EQ(count_started(), 20);
 }
 
 TEST_F(ThrottledDeviceTest, KeepsTheRateAndTheOrderAndSavesOnlyOneBurst) {

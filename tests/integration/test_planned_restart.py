@@ -1,6 +1,7 @@
 import os
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -108,6 +109,21 @@ def test_full_ring_completes_each_request_once_across_restarts(cluster, tmp_path
             restart_host(cluster, "host0")
     assert report["passed"] and report["reconnect_count"] == 0
     guest.verify()
+
+
+def test_reload_does_not_exempt_writes_from_the_io_limit(cluster):
+    guest = create_filled_guest(cluster)
+    guest.volume.run("limit", "--iops 100")
+    start_time = time.monotonic()
+    for index in range(400):
+        guest.handle.aio_pwrite(bytes(512), index * 512)
+    while guest.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+        guest.handle.poll(-1)
+    cluster.reload("host0")
+    while guest.handle.aio_in_flight() > 0:
+        assert guest.handle.poll(TIMEOUT_S * 1000)
+    guest.handle.pwrite(bytes(512), 0)
+    assert time.monotonic() - start_time > 3.5  # Each daemon allows a burst of 0.1 s.
 
 
 @pytest.mark.parametrize("limit", ["", "--iops 100"])

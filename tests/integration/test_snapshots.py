@@ -1,9 +1,12 @@
 """`remora snapshot` and `volume rollback`."""
 
 import itertools
+import os
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import nbd
 import pytest
 
 from tests.integration.test_partial_recovery import recover_metadata, replace_etcd
@@ -36,6 +39,21 @@ def check_snapshots(cluster, contents, host="host1"):
         handle = open_snapshot(cluster, name, host)
         is_equal = handle.pread(len(expected), 0) == expected
         assert is_equal and handle.is_read_only() and handle.get_size() == len(expected), name
+
+
+def test_snapshot_does_not_wait_for_the_io_limit_of_a_closed_connection(cluster):
+    volume = Volume(cluster, "db", 16 * MIB)
+    handle = connect_nbd(volume.attach("host0"))
+    volume.run("limit", "--iops 100")
+    content = b"".join(bytes([value]) * 512 for value in range(1, 251)) * 2
+    for offset in range(0, len(content), 512):
+        handle.aio_pwrite(content[offset:offset + 512], offset)
+    while handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+        handle.poll(-1)
+    with socket.socket(fileno=os.dup(handle.aio_get_fd())) as connection:
+        connection.shutdown(socket.SHUT_RDWR)
+    cluster.run("snapshot create db@s0")
+    assert open_snapshot(cluster, "db@s0").pread(len(content), 0) == content
 
 
 def test_rollback_restores_each_snapshot_and_keeps_the_others(cluster):
