@@ -57,6 +57,18 @@ TEST_P(BadLinkScenarioTest, PreparedMigrationFailsIfItsDestinationCannotCommit) 
   expect_success_after_healing(Command::kMigrate);
 }
 
+TEST_P(BadLinkScenarioTest, MigrationDoesNotCountAMemberWhoseDeviceHangs) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  partition_hosts({spare}, {second_peer});
+  first_peer->get_device().get_disk().set_hung(true);
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(8s));
+  epoch = volume->record.epoch();
+  expect_refusal(Command::kMigrate);
+  first_peer->get_device().get_disk().set_hung(false);
+  expect_success_after_healing(Command::kMigrate);
+}
+
 TEST_P(BadLinkScenarioTest, PreparedSwitchoverDoesNotWaitForAProbe) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   ASSERT_TRUE(run_command(Command::kPrepareMigration, *spare));
