@@ -99,6 +99,12 @@ class AttachmentMachineTest : public testing::Test {
   std::unique_ptr<AttachmentMachine> machine;
 };
 
+TEST_F(AttachmentMachineTest, ForcedAttachInterruptsAPreparation) {
+  create_machine(source);
+  run_steps({{PreparationCommand{migrated.record, command, {}}, "Preparing send_preparation"},
+             {TakeoverCommand{attached, {ClaimKind::kForcedAttach}, {}}, "Owning start_takeover"}});
+}
+
 TEST_F(AttachmentMachineTest, WriteOrStartOrCommandSwitchesOver) {
   for (const AttachmentEvent& trigger : std::vector<AttachmentEvent>{
            GuestWrote{}, GuestEvent::kStarted, HandoverCommand{command, now + 1s}}) {

@@ -13,7 +13,7 @@ bool is_transition_allowed(AttachmentState from, AttachmentState to) {
   static constexpr std::array<std::string_view, 7> kTransitions{
       // To the states in the order of the rows.
       "xx..xxx",  // From kResolving
-      "xxx...x",  // From kPreparing
+      "xxx..xx",  // From kPreparing
       "xx.x.xx",  // From kPrepared
       "xx...xx",  // From kSwitching
       ".....xx",  // From kSwitchingDirectly
