@@ -248,6 +248,10 @@ void Attachment::send_preparation(const SendPreparation& effect) {
 void Attachment::execute_effect(const ConnectMembers& effect) {
   for (const proto::Member& member : effect.record.members())
     member_channels_.emplace_back(host_.share_channel(member))->connect();
+  // The connection of call_through_control(), whose handshake would otherwise follow the probe.
+  host_.control_loop.post([&channels = host_.control_channels, source = get_source_host()] {
+    channels.share_channel(source, {})->connect();
+  });
 }
 
 void Attachment::execute_effect(ForwardReads) {

@@ -462,7 +462,7 @@ void AttachmentMachine::apply_event(const DirectHandoverCommand& event) {
   if (command.has_source_deadline()) *direct.mutable_deadline() = command.source_deadline();
   enter_state(SwitchingDirectly{});
   add_effect(SendRelease{std::move(request), kPrepareTimeout, /*is_retry=*/false});
-  // The handshakes overlap the release's two round trips.
+  // All handshakes overlap the probe that precedes the release.
   add_effect(ConnectMembers{command.record()});
 }
 
