@@ -17,6 +17,8 @@ constexpr Duration kMaxGuaranteeLatency = 20ms;
 constexpr int kProbeSampleCount = 6;
 // Limits the probes' share of the rounds on a slow device.
 constexpr uint64_t kMinRoundCountBetweenProbes = 32;
+// Before a pause, the window passes kMaxBytes within this time. See journal/migration-pause.md.
+constexpr Duration kMaxDrainDuration = 10ms;
 
 }  // namespace
 
@@ -44,6 +46,11 @@ uint64_t DelayWindow::get_guaranteed_bytes(Duration latency) const {
          kDatabasePageBytes / std::max(mean_request_bytes_, kDatabasePageBytes);
 }
 
+uint64_t DelayWindow::get_min_bytes() const {
+  if (!is_pause_expected_) return kMinBytes;
+  return std::clamp<uint64_t>(kMaxBytes * base_latency_ / kMaxDrainDuration, kMinBytes, kMaxBytes);
+}
+
 void DelayWindow::finish_round(const Round& round) {
   const Duration latency = std::max<Duration>(round.total_latency / round.completion_count, 1us);
   // Most requests that completed in this round started in the previous one.
@@ -68,14 +75,14 @@ void DelayWindow::finish_round(const Round& round) {
   }
   const uint64_t guaranteed_bytes = get_guaranteed_bytes(latency);
   window_bytes_ = std::clamp((3 * window_bytes_ + std::max(target_bytes, guaranteed_bytes)) / 4,
-                             kMinBytes, kMaxBytes);
+                             get_min_bytes(), kMaxBytes);
 }
 
 void DelayWindow::schedule_probe(const Round& round) {
   ++round_count_;
   const int64_t interval_index = loop_.get_wall_time().time_since_epoch() / kProbeInterval;
   const bool is_due = std::exchange(probe_interval_index_, interval_index) != interval_index &&
-                      round_count_ >= kMinRoundCountBetweenProbes;
+                      round_count_ >= kMinRoundCountBetweenProbes && !is_pause_expected_;
   if (round.has_refused_request && (is_due || base_latency_ == Duration::zero())) {
     missing_sample_count_ = kProbeSampleCount;
     round_count_ = 0;

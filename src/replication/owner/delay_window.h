@@ -22,6 +22,9 @@ class DelayWindow {
   DelayWindow(EventLoop& loop, double latency_factor)
       : loop_(loop), latency_factor_(latency_factor) {}
 
+  // A migration's pause waits for the requests that the window holds back. While one is expected,
+  // the window stays large enough to drain a guest's queue quickly, and no periodic probe starts.
+  void set_pause_expected(bool is_expected) { is_pause_expected_ = is_expected; }
   bool admit_request(uint64_t bytes_in_flight);
   void record_start(uint64_t bytes_in_flight, uint64_t size_bytes);
   void record_completion(Instant start_time, Instant now);
@@ -36,6 +39,7 @@ class DelayWindow {
   };
 
   uint64_t get_guaranteed_bytes(Duration latency) const;
+  uint64_t get_min_bytes() const;
   void finish_round(const Round& round);
   void schedule_probe(const Round& round);
 
@@ -49,6 +53,7 @@ class DelayWindow {
   uint64_t round_count_ = 0;      // Since the last probe.
   int missing_sample_count_ = 0;  // Of the running probe.
   int64_t probe_interval_index_ = 0;
+  bool is_pause_expected_ = false;
 };
 
 }  // namespace remora

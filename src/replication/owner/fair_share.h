@@ -23,6 +23,10 @@ class FairShare {
         write_budget_(loop, kMaxIterationWriteBytes) {}
 
   void record_sharing() { shared_until_ = loop_.get_time() + kSharingMemory; }
+  void set_pause_expected(bool is_expected) {
+    read_window_.set_pause_expected(is_expected);
+    write_window_.set_pause_expected(is_expected);
+  }
 
   // Call only while a request waits, and record_start() if it returns true. It does if
   // `bytes_in_flight` is zero, so a refused request can wait for a completion.

@@ -237,6 +237,7 @@ void Owner::handle_record_change() {
 void Owner::adopt_record() {
   record_ = writer_.get_volume().record;
   record_revision_ = writer_.get_volume().revision;
+  share_.set_pause_expected(record_.has_successor());
   const MemberMask removed_members = links_.update(record_);
   stream_.forget_members(removed_members);
   if (reads_) reads_->forget_members(removed_members);
