@@ -193,3 +193,52 @@ Every claim now skips one epoch, so each owner has the next one reserved without
 The last two decide the miss at 5 ms: one round trip less would put the median near 50 ms, but only by giving up one of those guarantees.
 The model found that a destination must not record itself before it has served, and the simulator that it left a displaced preparation waiting for ever.
 On tmpfs, 48 unprepared migrations at once have a longest pause of 41 ms, and `busy` has 29.
+
+## At a round trip of 3 ms
+
+On 21 separate machines, 35 of 144 pauses exceeded 50 ms, the longest with 451 ms. An ordinary write took 8 ms there before the drain, and 20 during it.
+
+**The switchover itself is short.** `MigrationPauseTest` gives the simulator a round trip of 3 ms, handshakes of two round trips, and syncs of 0.3 ms.
+
+| From the source's last reply to the first write | Round trips | Syncs | ms |
+|---|---|---|---|
+| First write; the same at the start of the copy | 3 | 2 | 9.7 |
+| The same, if that write is smaller than a block | 4 | 3 | 13.3 |
+| Prepared `migrate` | 5 | 2 | 15.7 |
+| Unprepared | 9 | 3 | 27.9 |
+| Unprepared, in a cluster of more than 32 hosts | 11, **now 9** | 3 | 33.9, **now 27.9** |
+
+The manual had said 4 and 7 for the commands. In a large cluster the handshake with the source followed the probe of the members; now it overlaps it.
+No step waits for a timer, except 0.5 ms at most for a late member.
+
+**The long pauses were on the source.** A guest's stop waits for its whole queue, and the [fair share](sharing-a-host.md) passes that queue one window in each round. The window guarantees
+96 MiB/s, so 256 pages of 16 KiB take 42 ms. Above a latency of 20 ms the guarantee ends, and 256 blocks take 16 rounds. Every 500 ms a probe shrinks the window to that size too.
+The moved databases on those machines had 256 requests in flight, and that latency.
+
+The table has the wait for 256 writes, beside an active neighbour, in a burst that follows a queue depth of 32. Simulated; p50 / maximum of 20 stops, in ms.
+The slow syncs begin after the base latency was measured, as when other volumes fill a device's queue.
+
+| Syncs; write size | Before | No probes, and a window of 400 MiB/s at the base latency | **No probes, and 400 MiB/s at the current latency** |
+|---|---|---|---|
+| 0.3 ms; 4 KiB | 4 / 10 | 2 / 6 | 2 / 6 |
+| 0.3 ms; 16 KiB | 6 / 19 | 4 / 12 | 4 / 12 |
+| 0.3 to 10 ms, with jitter in the network; 16 KiB | 13 / 31 | 8 / 15 | 6 / 12 |
+| 9 ms; 16 KiB | 44 / 139 | 44 / 48 | 15 / 35 |
+| 21 ms; 4 KiB | 128 / 367 | 21 / 45 | 21 / 45 |
+| 21 ms; 16 KiB | 88 / 1,488 | 92 / 112 | 39 / 67 |
+
+Both apply only while the record has a successor. The second column is the commit "owner: widen the fair share's window before a migration's pause".
+I chose the base latency first, because a volume's own queue cannot raise it. But the bad cases are those in which others have raised the latency.
+My first measurement, 41 ms on an idle cluster, was wrong: the test had raised the round trip without letting the window learn it.
+
+**Cost.** If the bottleneck is below 400 MiB/s, a prepared volume that saturates it queues up to 4 MiB. A neighbour's mean write took 21 ms instead of 1.3 on a simulated device of
+200 MiB/s, and was unchanged at 450 and 2,000.
+
+| Other option | Outcome |
+|---|---|
+| No window while prepared | Not built. Neighbours would lose their protection on fast devices too, for as long as the memory copy lasts. |
+| No window while a ring stops | Not built. NBD has no such signal, and a guest can stop its rings at will. It would be the only help for an unprepared migration, which no live migration is. |
+| The first write behind an uncommitted release | Not built. It saves one commit of three, 3.3 ms here. Every takeover relies on a reserved epoch opening only after that commit. |
+| No probe in an unprepared migration | Rejected. It saves one round trip beyond the handshakes, and lets a volume move to a host that cannot serve it. |
+
+What remains is three commits and one round trip, so a pause exceeds 50 ms once an ordinary write takes more than 15 ms.

@@ -150,7 +150,8 @@ std::unique_ptr<Stream> SimulatedNetwork::start_connect(const std::string& addre
   fabric_.connections_.push_back(connection);
   const NetworkOptions& options = fabric_.get_options();
   const Duration deadline = fabric_.get_scheduler().get_time() + options.connect_timeout;
-  schedule_attempt(options.latency.draw_delay(process_.get_random()),
+  const Duration handshake_duration = peer_name ? options.handshake_duration : Duration();
+  schedule_attempt(options.latency.draw_delay(process_.get_random()) + handshake_duration,
                    {connection, address, std::move(peer_name), deadline});
   return connection->open_client(process_);
 }

@@ -22,6 +22,7 @@ struct NetworkOptions {
   // Of dividing a transmission at an arbitrary byte; applied again to the remainder.
   double split_probability = 0.2;
   Duration connect_timeout = 3s;
+  Duration handshake_duration{};  // Delays the first byte of a TLS stream, beyond one `latency`.
 };
 
 // The links between processes, which are identified by name.

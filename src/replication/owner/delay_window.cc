@@ -17,8 +17,10 @@ constexpr Duration kMaxGuaranteeLatency = 20ms;
 constexpr int kProbeSampleCount = 6;
 // Limits the probes' share of the rounds on a slow device.
 constexpr uint64_t kMinRoundCountBetweenProbes = 32;
-// Before a pause, the window passes kMaxBytes within this time. See journal/migration-pause.md.
-constexpr Duration kMaxDrainDuration = 10ms;
+// These replace the guarantee before a pause: 256 pages then drain in 10 ms, or in one round.
+// See journal/migration-pause.md.
+constexpr double kPauseBytesPerSecond = 400 * kMiB;
+constexpr Duration kMaxPauseLatency = 50ms;
 
 }  // namespace
 
@@ -41,14 +43,10 @@ void DelayWindow::record_completion(Instant start_time, Instant now) {
 }
 
 uint64_t DelayWindow::get_guaranteed_bytes(Duration latency) const {
-  if (latency > kMaxGuaranteeLatency) return 0;
-  return static_cast<uint64_t>(kGuaranteedBytesPerSecond * convert_to_seconds(latency)) *
-         kDatabasePageBytes / std::max(mean_request_bytes_, kDatabasePageBytes);
-}
-
-uint64_t DelayWindow::get_min_bytes() const {
-  if (!is_pause_expected_) return kMinBytes;
-  return std::clamp<uint64_t>(kMaxBytes * base_latency_ / kMaxDrainDuration, kMinBytes, kMaxBytes);
+  if (latency > (is_pause_expected_ ? kMaxPauseLatency : kMaxGuaranteeLatency)) return 0;
+  const double rate = is_pause_expected_ ? kPauseBytesPerSecond : kGuaranteedBytesPerSecond;
+  return static_cast<uint64_t>(rate * convert_to_seconds(latency)) * kDatabasePageBytes /
+         std::max(mean_request_bytes_, kDatabasePageBytes);
 }
 
 void DelayWindow::finish_round(const Round& round) {
@@ -75,7 +73,7 @@ void DelayWindow::finish_round(const Round& round) {
   }
   const uint64_t guaranteed_bytes = get_guaranteed_bytes(latency);
   window_bytes_ = std::clamp((3 * window_bytes_ + std::max(target_bytes, guaranteed_bytes)) / 4,
-                             get_min_bytes(), kMaxBytes);
+                             kMinBytes, kMaxBytes);
 }
 
 void DelayWindow::schedule_probe(const Round& round) {

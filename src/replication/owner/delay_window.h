@@ -39,7 +39,6 @@ class DelayWindow {
   };
 
   uint64_t get_guaranteed_bytes(Duration latency) const;
-  uint64_t get_min_bytes() const;
   void finish_round(const Round& round);
   void schedule_probe(const Round& round);
 
