@@ -1,5 +1,6 @@
 // The serial steps of a migration's pause, in simulated time. docs/guarantees.md lists the counts.
 #include "node/peer_connector.h"
+#include "replication/owner/fair_share.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/scenario_fixture.h"
 
@@ -143,20 +144,31 @@ TEST_P(MigrationPauseTest, FairShareHardlyDelaysTheStopOfAPreparedSource) {
   ASSERT_NO_FATAL_FAILURE(start_hosts());
   ASSERT_NO_FATAL_FAILURE(run_command(Command::kPrepareMigration, find_destination()));
   start_neighbour();
-  // The second latency is that of a device on which other volumes have a long queue.
-  for (const auto& [sync_latency, size_bytes, max_drain] :
-       {std::tuple<Duration, uint64_t, Duration>(kSyncLatency, 16 * kKiB, 14ms),
-        {20ms, 4 * kKiB, 47ms}}) {
+  // The longer latencies are those of a device on which other volumes have a queue.
+  for (const auto& [sync_latency, size_bytes] :
+       {std::pair<Duration, uint64_t>(kSyncLatency, 16 * kKiB),
+        {9ms, 16 * kKiB},
+        {20ms, 4 * kKiB}}) {
+    SCOPED_TRACE(fmt::format("sync_latency_us={}", sync_latency / 1us));
     set_disk_latency({sync_latency, sync_latency});
-    for (Duration duration = 1ms; duration < 60ms; duration += 6ms) {
+    // A write can wait for the store's previous batch.
+    const Duration round_duration = kRoundTrip + 2 * sync_latency;
+    // A round's replies arrive in one iteration, and a round is running when the queue fills.
+    const uint64_t max_round_count =
+        (kQueueDepth * size_bytes / FairShare::kMaxIterationWriteBytes) + 1;
+    constexpr int kStopCount = 10;
+    Duration total_drain{};
+    for (int index = 0; index < kStopCount; ++index) {
       measure_drain(100ms, kQueueDepth / 8, size_bytes);
-      EXPECT_LE(measure_drain(duration, kQueueDepth, size_bytes) / 1us, max_drain / 1us)
-          << "size_bytes=" << size_bytes << " duration_ms=" << duration / 1ms;
+      const Duration drain = measure_drain(1ms + index * 6ms, kQueueDepth, size_bytes);
+      EXPECT_LE(drain / 1us, max_round_count * round_duration / 1us);
+      total_drain += drain;
     }
+    EXPECT_LE(total_drain / kStopCount / 1us, 2 * round_duration / 1us);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, MigrationPauseTest, ::testing::Range<uint64_t>(1, 2));
+INSTANTIATE_TEST_SUITE_P(Seed, MigrationPauseTest, ::testing::Range<uint64_t>(1, 3));
 
 }  // namespace
 }  // namespace remora::sim
