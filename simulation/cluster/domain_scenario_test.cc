@@ -51,6 +51,23 @@ TEST_P(DomainScenarioTest, OneDomainAcknowledgesNoWrite) {
   EXPECT_TRUE(simulation->check_recovery());
 }
 
+TEST_P(DomainScenarioTest, OwnerThatReachesOneDomainExcludesTheOtherMembers) {
+  ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+  ASSERT_TRUE(cluster->run_until([&] { return count_members_in_destination_domain() == 3; }, 10s));
+  stop_placement();
+  ASSERT_TRUE(write_block(*destination));
+  ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_EQ(volume->record.members_size(), 2 * kCopyCount);
+  partition_destination_from_other_domains();
+  EXPECT_FALSE(write_block(*destination));
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return count_member_hosts(volume->record, &proto::Member::is_excluded) == kCopyCount; },
+      10s));
+  get_fabric().heal_partitions();
+  start_placement();
+  EXPECT_TRUE(simulation->check_recovery());
+}
+
 TEST_P(DomainScenarioTest, SpareLeavesTheDomainOfAPreparedDestination) {
   ASSERT_TRUE(run_command(Command::kPrepareMigration, *destination));
   ASSERT_NE(get_role(*destination), proto::ROLE_UNSPECIFIED);

@@ -73,6 +73,20 @@ TEST_F(ControlPlaneGuardTest, KeepsTheLastPlacementInstance) {
   EXPECT_EQ(request_grant("host4"), "granted");
 }
 
+TEST_F(ControlPlaneGuardTest, InstanceOfAnEarlierReleaseIsNoStandby) {
+  Instance& instance = instances.at("placement1");
+  instance.process.crash();
+  instance.service.reset();
+  instance.process.restart();
+  rpc::Server server(instance.process);
+  server.add_handler(rpc::kCheckLeader, [](const proto::Empty&, rpc::Responder responder) {
+    responder.fail(absl::UnavailableError("the placement service is not the leader"));
+  });
+  const auto listener =
+      instance.network.listen("placement1:1", std::bind_front(&rpc::Server::accept, &server));
+  EXPECT_THAT(request_grant("host3"), testing::HasSubstr("placement1:1 cannot lead"));
+}
+
 // The only etcd member is on the machine of host1.
 class HostAliasTest : public GrantFixture {
  protected:

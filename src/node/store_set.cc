@@ -37,6 +37,7 @@ proto::StoreReport make_open_report(const StoreSummary& store) {
   report.set_retained_bytes(usage.retained_bytes);
   report.set_available_bytes(usage.available_bytes);
   report.set_is_file_system_full(usage.is_file_system_full);
+  report.set_is_limited_by_map(usage.is_limited_by_map);
   report.set_is_unresponsive(store.is_unresponsive);
   report.set_is_copy_blocked(!usage.has_space_for_copies());
   return report;

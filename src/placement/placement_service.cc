@@ -121,7 +121,10 @@ class PlacementService::Instance {
     add_command(rpc::kRankVolumes, &HostCommands::rank_volumes);
     add_command(rpc::kListHosts, &HostCommands::list_hosts);
     server_.add_handler(rpc::kCheckLeader, [this](const proto::Empty&, rpc::Responder responder) {
-      responder.finish(leader_ && leader_->is_ready() ? absl::OkStatus() : make_not_leader_error());
+      if (leader_ && leader_->is_ready()) return responder.reply();
+      const absl::Status error = make_not_leader_error();
+      const bool can_lead = store_.get_status().ok() && election_->get_lease_status().ok();
+      responder.fail(can_lead ? set_reason(error, placement::kStandby) : error);
     });
     server_.add_handler(rpc::kListEvents, [this](const auto& request, rpc::Responder responder) {
       if (!leader_) return responder.fail(make_not_leader_error());

@@ -37,6 +37,7 @@ class LogStore final : public Store {
             .live_bytes = parts_->segments.get_live_blocks() * kBlockBytes,
             .available_bytes = is_full ? 0 : parts_->segments.get_available_blocks() * kBlockBytes,
             .is_file_system_full = is_full,
+            .is_limited_by_map = parts_->segments.has_map_deficit(),
             .has_space_for_catch_up = !is_full && parts_->segments.has_space_for_catch_up(),
             .append_window_bytes = parts_->mutations.get_append_window_bytes(),
             .retained_bytes = parts_->replicas.get_retained_block_count() * kBlockBytes};

@@ -101,3 +101,38 @@ def test_spread_volume_writes_in_one_zone_once_the_other_is_replaced(cluster):
     handle.pwrite(b"x" * 4096, 0)
     assert count_members(cluster, "db") == {("zone0", "full"): 3}
     assert cluster.run("status")["health"] != "ok"
+
+
+@pytest.mark.cluster(nodes=10, zones=2)
+def test_parent_survives_the_loss_of_the_zone_of_its_clone(cluster):
+    create_image(cluster, bytes(range(256)) * 16)
+    handle = connect_nbd(cluster.run("volume attach image --host host0")["nbd_uri"])
+    cluster.run("volume clone image@v1 vm --host host9")
+    wait_until(lambda: count_members(cluster, "image") == {
+        ("zone0", "full"): 2, ("zone0", "spare"): 1, ("zone1", "full"): 1, ("zone1", "spare"): 1})
+    cluster.kill(*(f"host{index}" for index in range(5, 10)))
+    handle.pwrite(b"x" * 4096, 0)
+    assert handle.pread(4096, 0) == b"x" * 4096
+
+
+@pytest.mark.cluster(nodes=10, zones=2, replacement_delay=15)
+def test_spread_volume_restarts_after_the_loss_of_a_zone(cluster):
+    cluster.run("volume create db --size 1MiB --host host0 --zones spread")
+    uri = cluster.run("volume attach db --host host0")["nbd_uri"]
+    connect_nbd(uri).pwrite(b"x" * 4096, 0)
+    zone_hosts = {f"host{index}" for index in range(5, 10)}
+    member_hosts = zone_hosts & {member["host"]
+                                 for member in cluster.run("volume show db")["members"]}
+    assert len(member_hosts) == 2
+    # A paused host counts as up until its poll times out.
+    for host in zone_hosts - member_hosts:
+        cluster.pause(host)
+    cluster.kill(*member_hosts)
+    wait_until(lambda: sum(not host["is_up"] for host in cluster.run("host list")["hosts"]) == 5)
+    cluster.kill("host0", *(zone_hosts - member_hosts))
+    cluster.restart("host0")
+    wait_until(lambda: count_members(cluster, "db")
+               == {("zone0", "full"): 3, ("zone0", "spare"): 2})
+    handle = connect_nbd(uri)
+    handle.pwrite(b"y" * 4096, 4096)
+    assert handle.pread(8192, 0) == b"x" * 4096 + b"y" * 4096

@@ -5,11 +5,13 @@
 #include "base/parallel.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
+#include "rpc/call_failure.h"
 
 namespace remora::placement {
 namespace {
 
 constexpr Duration kProbeTimeout = 2s;
+constexpr const char* kNoAnswer = "does not answer";
 
 std::string remove_port(const std::string& endpoint) {
   return endpoint.substr(0, endpoint.rfind(':'));
@@ -43,13 +45,17 @@ void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& req
   const auto probe_member = [this](auto& entry, const auto& finish) {
     layout_.etcd_members.at(entry.first)
         ->read(metadata::kLeaderKey, lifetime_.guard([&entry, finish](const auto& value) {
-          entry.second = value.ok();
+          if (!value.ok()) entry.second = kNoAnswer;
           finish();
         }));
   };
   const auto probe_placement = [this](auto& entry, const auto& finish) {
-    probe_instance(entry.first, [&entry, finish](bool is_up) {
-      entry.second = is_up;
+    probe_instance(entry.first, [&entry, finish](const absl::Status& status) {
+      if (rpc::is_call_failure(status)) {
+        entry.second = kNoAnswer;
+      } else if (!status.ok() && !has_reason(status, kStandby)) {
+        entry.second = "cannot lead: it runs an earlier release, or cannot use etcd";
+      }
       finish();
     });
   };
@@ -59,33 +65,32 @@ void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& req
   });
 }
 
-// A standby answers only keepalives with success.
-void ControlPlaneGuard::probe_instance(const std::string& endpoint, Callback<void(bool)> done) {
+void ControlPlaneGuard::probe_instance(const std::string& endpoint, StatusCallback done) {
   const auto open_stream = [this, endpoint] {
     return network_.connect(endpoint, metadata::kPlacementName);
   };
   instance_channels_.try_emplace(endpoint, context_.loop, metadata::kPlacementName, open_stream)
       .first->second.call_raw(
-          {.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kProbeTimeout,
+          rpc::kCheckLeader, {}, kProbeTimeout,
           [done = std::move(done)](const absl::Status& status, rpc::Payload) mutable {
-            done(status.ok());
+            done(status);
           });
 }
 
 std::string ControlPlaneGuard::describe_risk(const std::string& host,
                                              const Liveness& liveness) const {
   const auto describe_deficit = [&](const char* subject,
-                                    const std::map<std::string, bool>& endpoints,
+                                    const std::map<std::string, std::string>& endpoints,
                                     size_t required_count) -> std::string {
     size_t online_count = 0;
     std::string causes;
-    for (const auto& [endpoint, is_up] : endpoints) {
+    for (const auto& [endpoint, failure] : endpoints) {
       const std::string name = find_host(endpoint);
       if (name == host) continue;
       if (context_.hosts.get_host(name).has_grant()) {
         causes += fmt::format("; {} is in maintenance", name);
-      } else if (!is_up) {
-        causes += fmt::format("; {} does not answer", endpoint);
+      } else if (!failure.empty()) {
+        causes += fmt::format("; {} {}", endpoint, failure);
       } else {
         ++online_count;
       }
@@ -106,7 +111,7 @@ std::string ControlPlaneGuard::find_alias_error(const std::string& host,
   bool may_have_unassigned_endpoint = false;
   for (const auto* endpoints : {&liveness.etcd_members, &liveness.placement_instances}) {
     std::set<std::string> endpoint_hosts;
-    for (const auto& [endpoint, is_up] : *endpoints) {
+    for (const auto& [endpoint, failure] : *endpoints) {
       const std::string name = find_host(endpoint);
       if (!name.empty() && !context_.monitor.is_registered(name)) {
         return fmt::format("host_aliases assigns {} to the unknown host '{}'", endpoint, name);

@@ -1,17 +1,22 @@
 #pragma once
 
+#include "base/error.h"
 #include "placement/commands/control_plane_layout.h"
 #include "placement/control/context.h"
 
 namespace remora::placement {
 
+// The reply to kCheckLeader of an instance that could succeed the leader. One of version 0.5.0 or
+// earlier cannot, and gives no reason.
+inline constexpr ErrorReason kStandby("standby");
+
 // Decides whether etcd and the placement service survive the reboot of a host's machine.
 class ControlPlaneGuard {
  public:
-  // By endpoint, whether each answered.
+  // By endpoint, why each does not count, or an empty string.
   struct Liveness {
-    std::map<std::string, bool> etcd_members;
-    std::map<std::string, bool> placement_instances;
+    std::map<std::string, std::string> etcd_members;
+    std::map<std::string, std::string> placement_instances;
     std::string alias_error;  // If set, the host's services are unknown.
   };
 
@@ -34,7 +39,7 @@ class ControlPlaneGuard {
   // Returns why a mistyped alias may hide that one of the endpoints is on `host`, or an empty
   // string.
   std::string find_alias_error(const std::string& host, const Liveness& liveness) const;
-  void probe_instance(const std::string& endpoint, Callback<void(bool)> done);
+  void probe_instance(const std::string& endpoint, StatusCallback done);
 
   Context context_;
   Network& network_;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kMaxExclusionDoublings = 10;
 constexpr Duration kMinFailingHostExclusion = 60s;
+constexpr Duration kStallRecheckInterval = 700ms;  // Exceeds the interval of a host's polls.
 
 // True if `member` lacks data that it can receive, and that another member can send. A pause
 // stops all fills but those of a volume with fewer than three complete copies.
@@ -36,6 +37,12 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
   };
   update_exclusions(hosts, has_passed, result.history);
   result.history.unverified_members = update_verifications(record, report, now, has_passed);
+
+  const bool is_stalled = report != nullptr && report->is_stalled();
+  stall_time_ = is_stalled ? std::optional(stall_time_.value_or(now)) : std::nullopt;
+  result.history.stall_time = stall_time_.value_or(now);
+  // The hosts' next reports cause no update.
+  if (is_stalled && now < *stall_time_ + kOfflineTimeout) has_passed(now + kStallRecheckInterval);
 
   std::map<ReplicaId, Observation> previous = std::exchange(observations_, {});
   if (report == nullptr) return result;

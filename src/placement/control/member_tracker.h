@@ -73,6 +73,7 @@ class MemberTracker {
   std::map<ReplicaId, Verification> verifications_;
   std::map<std::string, FailingHost> failing_hosts_;
   int exclusion_count_ = 0;
+  std::optional<Instant> stall_time_;
 };
 
 }  // namespace remora::placement

@@ -44,10 +44,11 @@ void add_store_conditions(const HostView& host, const proto::StoreReport& store,
   };
   const auto describe_space = [&] {
     const uint64_t percent_bytes = std::max<uint64_t>(store.capacity_bytes() / 100, 1);
-    return fmt::format("{}% used and {}% provisioned; it refuses writes after {} MiB more",
+    return fmt::format("{}% used and {}% provisioned; it refuses writes after {} MiB more{}",
                        store.live_bytes() / percent_bytes,
                        host.get_allocation(StoreId(store.id())).provisioned_bytes / percent_bytes,
-                       store.available_bytes() / kMiB);
+                       store.available_bytes() / kMiB,
+                       store.is_limited_by_map() ? ", because its block map lacks space: free some in the file system of its data directory" : "");
   };
   if (!store.failure().empty()) {
     add_store_condition(kStoreFailed, store.failure());

@@ -122,14 +122,17 @@ class Planner {
     if (!plan_.has_step() && has_room()) plan_spanning_spare();
   }
 
-  // Three hosts accept writes, but a commit may also need one outside their domain or zone.
+  // Three hosts accept writes, but a commit may also need one outside their domain or zone. A host
+  // that has not answered since the stall began may have failed together with its zone, and a
+  // takeover would await a spare on it.
   void plan_spanning_spare() {
     const HostList writable_hosts = layout_.collect_hosts(&MemberView::is_writable);
     if (layout_.spans_domains(writable_hosts)) return;
     const HostView* host = find_emergency_host([&](const HostView& candidate) {
       HostList hosts = writable_hosts;
       hosts.push_back(&candidate);
-      return layout_.spans_domains(hosts);
+      return candidate.report_time >= layout_.get_history().stall_time &&
+             layout_.spans_domains(hosts);
     });
     if (host != nullptr) return add_spare(*host);
     plan_.needs_host = true;

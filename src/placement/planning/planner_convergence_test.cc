@@ -155,7 +155,10 @@ class ConvergenceModel {
                 std::min<size_t>(home.get_max_member_count(), kWitnessHostCount));
       return;
     }
+    const Zone& home = zones.at(hosts_.get_host(record_.attachment().host()).zone);
     for (const auto& [name, zone] : zones) {
+      EXPECT_TRUE(zone.member_count < kCopyCount || home.member_count >= kCopyCount ||
+                  home.member_count == home.get_max_member_count());
       for (const auto& [other_name, other] : zones) {
         EXPECT_TRUE(zone.copy_count <= other.copy_count + 1 ||
                     other.copy_count == other.domains.used.size());

@@ -343,6 +343,29 @@ TEST(PlannerTest, AncestorSpreadsForASpreadCloneOrOneInAnotherZone) {
   EXPECT_EQ(plan_with_clones({.counts_by_host = {{"D", 1}, {"F", 1}}}), "+F");
 }
 
+TEST(PlannerTest, GuestsZoneGetsThreeOfFiveSpreadMembers) {
+  const auto plan_step = [](const char* members, const char* guest) {
+    Inputs inputs({.hosts = "E F G A B C D", .members = members, .guest = guest});
+    spread_over_two_zones(inputs, "E F G");
+    return describe_step(inputs.record, inputs.make_plan());
+  };
+  EXPECT_EQ(plan_step("A B E F?", "A"), "?C");
+  EXPECT_EQ(plan_step("A B E F? G?", "A"), "?C");
+  EXPECT_EQ(plan_step("A B E F? G? C?", "A"), "-G");
+  EXPECT_EQ(plan_step("A B E F? C?", "A"), "");
+  EXPECT_EQ(plan_step("A B E F? G?", ""), "");
+}
+
+TEST(PlannerTest, SpareInAnotherZoneNeedsAReportSinceTheStall) {
+  Inputs inputs({.hosts = "A B C D:down E:down F", .members = "A B D C? E?", .guest = "A"});
+  spread_over_two_zones(inputs, "D E F");
+  inputs.report.set_is_stalled(true);
+  inputs.history.stall_time = Instant();
+  EXPECT_FALSE(inputs.make_plan().has_step());
+  inputs.hosts.update_host("F", [](HostView& host) { host.report_time = Instant() + 1ms; });
+  EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "?F");
+}
+
 TEST(PlannerTest, CountsCopiesInFlight) {
   Inputs inputs({.hosts = "A B C:draining D E", .members = "A:large B C D?", .guest = "A"});
   // The limits ignore balance copies, so only their space matters.

@@ -42,6 +42,7 @@ struct MemberHistory {
   std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
   std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
   std::set<ReplicaId> offline_spares;   // Out of service for some seconds, without a grant.
+  Instant stall_time = Instant::min();  // When the owner was first seen to report its current stall.
   uint64_t partial_removal_count = 0;   // Refused removals with counts_partial_copies, in a row.
   const CloneSet* clones = nullptr;     // Null if none depends on the volume.
 };

@@ -30,6 +30,7 @@ ZoneGoal::ZoneGoal(const HostTable& hosts, bool spreads_over_zones, const HostVi
 ZoneGoal ZoneGoal::make_for_volume(const HostTable& hosts, const proto::VolumeRecord& record,
                                    const CloneSet* clones) {
   if (!hosts.has_zones()) return {hosts, false, nullptr};
+  if (record.spreads_over_zones() && !has_guest(record)) return {hosts, true, nullptr};
   const HostView* home_host = has_guest(record) ? &hosts.get_host(record.attachment().host())
                                                 : find_host_of_main_zone(hosts, record);
   const auto is_in_other_zone = [&](const auto& entry) {
@@ -42,10 +43,13 @@ ZoneGoal ZoneGoal::make_for_volume(const HostTable& hosts, const proto::VolumeRe
 }
 
 int ZoneGoal::get_cost(const HostView& host, const HostList& other_members) const {
-  if (!is_spread_) return home_host_ != nullptr && home_host_->zone != host.zone ? 1 : 0;
-  return static_cast<int>(std::ranges::count_if(other_members, [&](const HostView* other) {
+  const bool is_remote = home_host_ != nullptr && home_host_->zone != host.zone;
+  if (!is_spread_) return is_remote ? 1 : 0;
+  const auto count = static_cast<int>(std::ranges::count_if(other_members, [&](const auto* other) {
     return other != &host && other->zone == host.zone;
   }));
+  // The loss of a zone with three members stops the volume, so only the home zone should have them.
+  return count + (is_remote && count >= kCopyCount - 1 ? 1 : 0);
 }
 
 int ZoneGoal::get_max_cost() const {

@@ -15,13 +15,14 @@ class ZoneGoal {
  public:
   // `home_host` is the guest's host, or one that stands for it. Null permits any zone.
   ZoneGoal(const HostTable& hosts, bool spreads_over_zones, const HostView* home_host);
-  // A detached volume's home is the zone with most of its copies. A volume also spreads if one of
-  // its `clones`, which may be null, must survive the loss of that zone.
+  // The home of a detached `follow` volume is the zone with most of its copies. It also spreads if
+  // one of its `clones`, which may be null, must survive the loss of that zone.
   static ZoneGoal make_for_volume(const HostTable& hosts, const proto::VolumeRecord& record,
                                   const CloneSet* clones);
 
   // Returns zero if a member on `host` meets the goal beside `other_members`. Otherwise it is one
-  // outside the home zone, or for a spread volume the number of others in the same zone.
+  // outside the home zone, or for a spread volume the number of others in the same zone, plus one
+  // from the third member of another zone than the home zone.
   int get_cost(const HostView& host, const HostList& other_members) const;
   int get_max_cost() const;
   bool is_spread() const { return is_spread_; }

@@ -16,12 +16,16 @@ void set_excluded(proto::VolumeRecord& record, const MemberLinks& links, MemberM
 
 MemberMask MemberExclusion::find_excludable_members() const {
   const Instant now = host_.loop.get_time();
-  // While writes wait for a member, its return must not depend on etcd.
-  const bool can_commit =
-      links_.can_commit([](const MemberLink& link) { return link.is_streaming(); });
-  return links_.select([&](const MemberLink& link) {
-    return link.is_counted() && link.state == MemberLink::State::kFailed &&
-           (link.is_reported_lost || (can_commit && now >= link.failure_time + kExclusionDelay));
+  const MemberMask streaming = links_.select([](const auto& link) { return link.is_streaming(); });
+  const MemberMask failed = links_.select([](const MemberLink& link) {
+    return link.is_counted() && link.state == MemberLink::State::kFailed;
+  });
+  // While writes wait for a member, its return should not depend on etcd. But if they wait only for
+  // a second domain, three failed hosts would block the takeover that can replace them.
+  const bool may_exclude = links_.can_commit(streaming) || (links_.has_quorum(streaming) &&
+                                                            links_.count_hosts(failed) >= kCopyCount);
+  return failed & links_.select([&](const MemberLink& link) {
+    return link.is_reported_lost || (may_exclude && now >= link.failure_time + kExclusionDelay);
   });
 }
 

@@ -85,7 +85,8 @@ class SegmentTable {
   // than it can borrow, the store is nearly full. Does nothing in a thin store.
   void update_map_reserve(int64_t headroom_bytes);
   uint64_t get_map_reserve_count() const { return map_reserve_count_; }
-  bool is_limited_by_map() const { return map_deficit_count_ > 0 && is_nearly_full(); }
+  bool is_limited_by_map() const { return has_map_deficit() && is_nearly_full(); }
+  bool has_map_deficit() const { return map_deficit_count_ > 0; }
   // True if a cleaning round is complete, or if few are free.
   bool needs_checkpoint() const;
 
