@@ -15,6 +15,7 @@ namespace {
 std::map<std::string, Step> make_steps() {
   return {{"plan", std::bind_front(run_patch_step, false)},
           {"drain", std::bind_front(run_patch_step, true)},
+          {"domain-drain", run_domain_drain_step},
           {"device-loss", std::bind_front(run_loss_step, Loss::kDevice)},
           {"host-loss", std::bind_front(run_loss_step, Loss::kHost)},
           {"domain-loss", std::bind_front(run_loss_step, Loss::kDomain)}};
@@ -54,6 +55,8 @@ void add_options(CLI::App& app, FleetOptions& options) {
       ->check(CLI::Range(1, 1000));
   app.add_option("--timer-scale", options.timer_scale, "Lengthens the product's polls and delays")
       ->check(CLI::Range(1, 200));
+  app.add_option("--slow-hosts", options.slow_host_count, "They receive at a tenth of the rate")
+      ->check(CLI::Range(0, 2000));
   app.add_option("--failovers", options.failover_count, "Leaders that crash in each patch cycle")
       ->check(CLI::Range(0, 100));
   app.add_flag("--progress", options.prints_progress, "Print the orchestrator's progress");

@@ -19,6 +19,7 @@ inline constexpr int kStoresPerHost = 4;
 inline constexpr uint64_t kCapacityBytesPerGuest = 1024 * kGiB;
 // The mean of one database at 20,000 writes/s and 47 guests at 100, if no block is written twice.
 inline constexpr double kChangeBytesPerSecond = 2 * kMiB;
+inline constexpr double kSlowHostSpeed = 0.1;
 inline constexpr Duration kMemoryCopyTime = 6s;
 inline constexpr Duration kRebootTime = 10min;
 inline constexpr Duration kModelledReplacementDelay = 10min;
@@ -35,6 +36,7 @@ struct FleetOptions {
   // Modelled time per unit of the scheduler's time. The product's own timers, such as its polls,
   // take this many times longer in the model, which saves that factor of processor time.
   int timer_scale = 50;
+  int slow_host_count = 0;  // The last hosts receive copies at kSlowHostSpeed.
   int failover_count = 0;
   uint64_t seed = 1;
   bool prints_progress = false;

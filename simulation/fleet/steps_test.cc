@@ -37,6 +37,14 @@ TEST_F(FleetTest, PatchesEveryHostAcrossFailoversAndCopiesLessWithoutDrains) {
   EXPECT_LT(plan.at("copied_tib"), drain.at("copied_tib").get<double>() / 10);
 }
 
+TEST(FleetDrainTest, SlowHostsDoNotHoldADrain) {
+  spdlog::set_level(spdlog::level::err);
+  Testbed testbed({.host_count = 21, .domain_count = 7, .slow_host_count = 2});
+  ASSERT_TRUE(measure_step(testbed, run_start_step).ok());
+  const Report report = measure_step(testbed, run_domain_drain_step).value();
+  EXPECT_LT(report.at("hours"), 1.5 * report.at("bound_hours").get<double>());
+}
+
 TEST_F(FleetTest, RepairsEachLoss) {
   int previous_count = 0;
   for (const Loss loss : {Loss::kDevice, Loss::kHost, Loss::kDomain}) {

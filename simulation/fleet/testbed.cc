@@ -28,6 +28,8 @@ Testbed::Testbed(const FleetOptions& options)
     add_host(get_host_name(index), options.get_domain_name(index), kStoresPerHost,
              options.get_store_capacity_bytes());
     scale_etcd_latencies(hosts.at(get_host_name(index)));
+    if (index >= options.host_count - options.slow_host_count)
+      fleet.get_data().set_receive_speed(get_host_name(index), kSlowHostSpeed);
   }
   for (int index = 0; options.domains_per_group > 1 && index < options.domain_count; ++index) {
     domain_groups[options.get_domain_name(index)] =
@@ -77,6 +79,22 @@ absl::Status Testbed::attach_volume(const std::string& name, const std::string& 
   request.set_host(host);
   request.set_is_forced(true);
   return call_leader(rpc::kAttachVolume, request);
+}
+
+absl::Status Testbed::migrate_volume(const std::string& name, const std::string& host) {
+  proto::MigrateVolumeRequest request;
+  request.set_name(name);
+  request.set_host(host);
+  REMORA_RETURN_IF_ERROR(call_leader(rpc::kPrepareMigration, request));
+  scheduler.run_for(options_.convert_to_scheduler_time(kMemoryCopyTime));
+  return call_leader(rpc::kMigrateVolume, request);
+}
+
+absl::Status Testbed::set_host_draining(const std::string& host, bool is_draining) {
+  proto::SetHostDrainingRequest request;
+  request.set_host(host);
+  request.set_is_draining(is_draining);
+  return call_leader(rpc::kSetHostDraining, request);
 }
 
 void Testbed::crash_leader() {

@@ -15,6 +15,8 @@ class Testbed : public placement::FakeCluster {
   // Creates and attaches the volumes through the placement service.
   absl::Status create_volumes();
   absl::Status attach_volume(const std::string& name, const std::string& host);
+  absl::Status migrate_volume(const std::string& name, const std::string& host);  // Prepared.
+  absl::Status set_host_draining(const std::string& host, bool is_draining);
   // Crashes the leading instance, and restarts it once the other has had time to take over.
   void crash_leader();
 

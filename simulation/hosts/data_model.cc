@@ -190,6 +190,7 @@ std::vector<double> DataModel::compute_rate_shares(const std::vector<Fill>& fill
     size_t fill_index;
     double& source_load;
     double& target_load;
+    double target_speed;
     double share = 1;
   };
   // Neither is iterated.
@@ -198,15 +199,15 @@ std::vector<double> DataModel::compute_rate_shares(const std::vector<Fill>& fill
   std::vector<Flow> flows;
   for (size_t index = 0; index < fills.size(); ++index) {
     for (const ModelledHost* source : fills[index].sources) {
-      flows.push_back(
-          {index, source_loads[source], target_loads[fills[index].target->store->host]});
+      const ModelledHost* target = fills[index].target->store->host;
+      flows.push_back({index, source_loads[source], target_loads[target], target->receive_speed});
     }
   }
   for (int round = 0; round < kSharingRoundCount; ++round) {
     for (const Flow& flow : flows) flow.source_load = flow.target_load = 0;
     for (const Flow& flow : flows) {
       flow.source_load += flow.share;
-      flow.target_load += flow.share;
+      flow.target_load += flow.share / flow.target_speed;
     }
     for (Flow& flow : flows) flow.share /= std::max(flow.source_load, flow.target_load);
   }

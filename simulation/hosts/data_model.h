@@ -23,6 +23,7 @@ struct DataRates {
 
 struct ModelledHost {
   std::string domain;
+  double receive_speed = 1;  // As a fraction of the copy rate.
   bool is_online = false;
   Instant change_time;       // Of `is_online`.
   Instant fill_report_time;  // When a fill last raised `storage_version`.
@@ -75,6 +76,9 @@ class DataModel {
                 uint64_t store_capacity_bytes);
   // A host that returns misses what the guests have changed meanwhile.
   void set_host_online(const std::string& name, bool is_online);
+  void set_receive_speed(const std::string& host, double speed) {
+    hosts_.at(host).receive_speed = speed;
+  }
   void fail_store(StoreId store);
   void delete_replica(ReplicaId id);
   void set_rates(DataRates rates) { rates_ = rates; }

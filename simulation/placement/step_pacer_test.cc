@@ -65,6 +65,33 @@ TEST(StepPacerTest, ReducesTheSlotsAfterACommandAndAfterASlowStep) {
   EXPECT_EQ(fill_slots(), StepPacer::kReducedSlotCount);
 }
 
+TEST(StepPacerTest, StepsOfOneSlowHostDoNotReduceTheSlots) {
+  sim::Scheduler scheduler(1);
+  sim::Process process(scheduler, "placement");
+  StepPacer pacer(process, 0s, [] {});
+  for (int round = 0; round < 20; ++round) {
+    pacer.start_step();
+    for (int index = 0; index < 19; ++index) pacer.finish_step(pacer.start_step());
+    scheduler.run_for(StepPacer::kSlotTimeout + 1ms);
+  }
+  size_t step_count = 0;
+  for (; pacer.request_slot(VolumeId(1)); ++step_count) pacer.start_step();
+  EXPECT_EQ(step_count, StepPacer::kSlotCount);
+}
+
+TEST(StepPacerTest, StartOfACopyPassesTheOtherSteps) {
+  sim::Scheduler scheduler(1);
+  sim::Process process(scheduler, "placement");
+  StepPacer pacer(process, 0s, [] {});
+  while (pacer.request_slot(VolumeId(1))) pacer.start_step();
+  pacer.request_slot(VolumeId(2));
+  pacer.request_slot(VolumeId(3), /*is_first=*/true);
+  pacer.request_slot(VolumeId(2), /*is_first=*/true);
+  pacer.finish_step(1);
+  for (const uint64_t id : {2, 3, 1}) EXPECT_EQ(pacer.take_next_volume(), VolumeId(id));
+  EXPECT_EQ(pacer.take_next_volume(), std::nullopt);
+}
+
 // Every volume has its guest on host0, and a member on each of host0 to host3. The swaps of host0
 // are slower than a slot's timeout.
 class PacedStepsTest : public ServiceFixture {

@@ -9,6 +9,8 @@ namespace {
 
 constexpr int kMaxExclusionDoublings = 10;
 constexpr Duration kMinFailingHostExclusion = 60s;
+// Exceeds what the retries of a damaged block write within kProgressTimeout.
+constexpr uint64_t kMinProgressBytes = 8 * kMiB;
 constexpr Duration kStallRecheckInterval = 700ms;  // Exceeds the interval of a host's polls.
 
 // True if `member` lacks data that it can receive, and that another member can send. A pause
@@ -46,6 +48,8 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
 
   std::map<ReplicaId, Observation> previous = std::exchange(observations_, {});
   if (report == nullptr) return result;
+  const bool has_complete_member =
+      std::ranges::any_of(report->members(), &proto::OwnedVolumeReport::MemberState::is_complete);
   for (const proto::Member& member : record.members()) {
     const ReplicaId id(member.replica_id());
     Observation& observation = observations_[id] = previous[id];
@@ -61,6 +65,17 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
       }
     } else {
       observation.incomplete_since.reset();
+    }
+    if (member.role() == proto::ROLE_INCOMING && !has_complete_member) {
+      const uint64_t filled_bytes = host.get_replica(id).filled_bytes;
+      if (!observation.progress_time || filled_bytes - observation.filled_bytes >= kMinProgressBytes) {
+        observation.progress_time = now;
+        observation.filled_bytes = filled_bytes;
+      }
+      if (has_passed(*observation.progress_time + kProgressTimeout))
+        result.history.sourceless_members.insert(id);
+    } else {
+      observation.progress_time.reset();
     }
     if (state != nullptr && state->is_accepting_writes() && !host.is_copy_blocked(member)) {
       observation.has_accepted_writes = true;
@@ -83,7 +98,7 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
     }
   }
   // A fill's progress causes no update.
-  if (!result.history.stuck_members.empty()) has_passed(now + kConnectTimeout);
+  if (!result.history.stuck_members.empty() || !result.history.sourceless_members.empty()) has_passed(now + kConnectTimeout);
   return result;
 }
 

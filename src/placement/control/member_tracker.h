@@ -45,6 +45,9 @@ class MemberTracker {
     bool has_accepted_writes = false;
     std::optional<Instant> rejecting_since;
     std::optional<Instant> incomplete_since;
+    // While no member is complete: the last time at which its own fill advanced, and its counter.
+    std::optional<Instant> progress_time;
+    uint64_t filled_bytes = 0;
   };
 
   // The last time at which a member was known to be complete.

@@ -241,12 +241,12 @@ void Reconciler::admit_copies() {
   if (!admission_cursor_ && !std::exchange(needs_admission_, false)) return;
   auto next = admission_cursor_ ? copy_queue_.upper_bound(*admission_cursor_) : copy_queue_.begin();
   int run_count = 0;
-  std::map<std::pair<proto::CopyPurpose, uint64_t>, TargetSpace> target_spaces;
+  std::map<std::tuple<proto::CopyPurpose, uint64_t, TargetClass>, TargetSpace> target_spaces;
   const auto is_deferred = [&](const Copy& copy) {
     if (copy.target != nullptr) return false;
-    const auto [space, is_new] = target_spaces.try_emplace({copy.purpose, copy.max_store_percent});
+    const auto [space, is_new] = target_spaces.try_emplace({copy.purpose, copy.max_store_percent, copy.target_class});
     if (is_new)
-      space->second = admission_.measure_target_space(copy.purpose, copy.max_store_percent);
+      space->second = admission_.measure_target_space(copy);
     return space->second.defers_copy(copy.reservation.total_bytes);
   };
   for (int check_count = 0; check_count < kMaxAdmissionChecksPerBatch &&

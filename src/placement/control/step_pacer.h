@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
-#include <set>
+#include <utility>
 
 #include "base/types.h"
 #include "io/event_loop.h"
@@ -22,9 +21,11 @@ class StepPacer {
   static constexpr size_t kSlotCount = 64;
   static constexpr size_t kReducedSlotCount = 8;
   static constexpr Duration kReductionPeriod = 500ms;
-  // A longer step waits for a silent host or an overloaded etcd. It no longer occupies a slot, and
-  // reduces their number.
+  // A longer step waits for a silent host or an overloaded etcd. It no longer occupies a slot.
   static constexpr Duration kSlotTimeout = 250ms;
+
+  // The slots are reduced once this share of the recent steps has timed out. One slow host causes less.
+  static constexpr double kMaxTimeoutShare = 0.25;
 
   // No slot is free for `step_interval` after a step's start.
   // `on_free_slot` runs when take_next_volume() may have a result.
@@ -39,8 +40,9 @@ class StepPacer {
   void reduce_slots();
 
   // Returns true if a slot is free. Otherwise queues `volume`, unless it is queued already.
-  bool request_slot(VolumeId volume);
-  // Returns the volume that has waited longest, if a slot is free.
+  // The start of a copy is `is_first`: its target is idle meanwhile, and admission bounds their number.
+  bool request_slot(VolumeId volume, bool is_first = false);
+  // Returns the next volume of the queue, if a slot is free.
   std::optional<VolumeId> take_next_volume();
 
   // Occupies a slot. An urgent step calls this without a request, and may exceed kSlotCount.
@@ -53,6 +55,7 @@ class StepPacer {
     return !interval_timer_.is_running() &&
            slot_timers_.size() < (reduction_timer_.is_running() ? kReducedSlotCount : kSlotCount);
   }
+  void release_slot(StepId step, bool has_timed_out);
   void notify_if_slot_is_free();
 
   EventLoop& loop_;
@@ -62,8 +65,12 @@ class StepPacer {
   Timer reduction_timer_;
   std::map<StepId, Timer> slot_timers_;
   StepId last_step_ = 0;
-  std::deque<VolumeId> queue_;
-  std::set<VolumeId> queued_volumes_;
+  double timeout_share_ = 0;  // An exponential moving average over the steps.
+  // Ordered by the negation of `is_first`, and then by arrival.
+  using QueueKey = std::pair<bool, uint64_t>;
+  std::map<QueueKey, VolumeId> queue_;
+  std::map<VolumeId, QueueKey> queue_keys_;
+  uint64_t request_count_ = 0;
 };
 
 }  // namespace remora::placement

@@ -15,7 +15,7 @@ namespace remora::placement {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
-// Free space changes, and a replica is created, without an event.
+// Free space changes, a replica is created, and a slow host falls behind, without an event.
 constexpr Duration kSpaceRetryDelay = 5s;
 constexpr Duration kReplicaRetryDelay = 1s;
 constexpr Duration kRestartRetryDelay = 2s;
@@ -71,8 +71,12 @@ std::vector<uint64_t> list_abandoned_members(const VolumeLayout& layout,
 const char* describe_removal(const MemberView& member) {
   if (member.is_dead) return "repair";
   if (member.host->is_draining) return "drain";
-  if (member.is_replaced) return "balance";
+  if (member.is_replaced) return member.is_incoming() ? "slow copy" : "balance";
   return member.is_incoming() ? "no longer needed" : "surplus copy";
+}
+
+bool has_slow_fill(const MemberView& member) {
+  return member.is_incoming() && member.host->slowness.has_value();
 }
 
 bool lacks_replica(const MemberView& member) {
@@ -132,7 +136,10 @@ VolumeController::VolumeController(Context context, CopyAdmission& admission, St
       reattach_timer_(context.loop),
       internal_owner_timer_(context.loop) {}
 
-VolumeController::~VolumeController() { admission_.set_copies(id_, {}); }
+VolumeController::~VolumeController() {
+  admission_.set_copies(id_, {});
+  admission_.set_expected_bytes(id_, 0);
+}
 
 void VolumeController::update_condition(const proto::VolumeRecord& record) {
   const proto::OwnedVolumeReport* report = context_.find_owner_report(record);
@@ -151,12 +158,15 @@ Plan VolumeController::run(const VersionedVolume& volume, bool may_start_copy) {
   if (member_call_.is_ready(volume.revision) && std::exchange(requested_copy_, std::nullopt)) {
     may_start_copy = true;
   }
+  record_applied_step(volume);
+  admission_.set_expected_bytes(id_, layout.get_expected_local_bytes());
   register_copies(layout);
   Plan plan = take_step(volume, layout, report, may_start_copy);
   if (requested_copy_) register_copies(layout);
   if (!requested_copy_ || requested_copy_->purpose != proto::COPY_PURPOSE_BALANCE) move_.reset();
   if (plan.needs_space) recheck_timer_.start(kSpaceRetryDelay, [this] { request_run_(); });
-  if (condition_.type != nullptr && std::ranges::any_of(layout.get_members(), lacks_replica)) {
+  if (std::ranges::any_of(layout.get_members(), has_slow_fill) ||
+      (condition_.type != nullptr && std::ranges::any_of(layout.get_members(), lacks_replica))) {
     recheck_timer_.start(kReplicaRetryDelay, [this] { request_run_(); });
   }
   // A repair tries a host that has failed before rather than none.
@@ -219,7 +229,7 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
     requested_copy_ = std::exchange(plan.copy, std::nullopt);
     if (plan.starts_copy()) requested_copy_->target = plan.additions.front().host;
   }
-  const auto has_slot = [&] { return plan.is_urgent || pacer_.request_slot(id_); };
+  const auto has_slot = [&] { return plan.is_urgent || pacer_.request_slot(id_, /*is_first=*/plan.is_copy_admitted); };
   if (!record.has_attachment()) {
     if (may_change_attachment && !needs_internal_attachment(record, plan)) {
       if (!record.needs_repair()) internal_owner_ = {};
@@ -293,7 +303,7 @@ void VolumeController::change_members(const VersionedVolume& volume, const Volum
           : tracker_.exclude_host(host.name, now);
     }
   }
-  if (member_call_.failure_count == 0 || plan.counts_partial_copies) record_step(layout, plan);
+  prepare_event(layout, plan);
   call_host(member_call_, volume.revision, metadata::get_owner(record).host(), rpc::kChangeMembers,
             request);
 }
@@ -309,14 +319,17 @@ void VolumeController::abandon_members(const VersionedVolume& volume,
 }
 
 // Spares hold no copy, and are not worth an event.
-void VolumeController::record_step(const VolumeLayout& layout, const Plan& plan) {
+void VolumeController::prepare_event(const VolumeLayout& layout, const Plan& plan) {
   proto::Event event;
+  StoreId store;
   if (plan.starts_copy()) {
+    store = plan.additions.front().store;
     event = metadata::make_event(metadata::kPlacementActor, "add replica");
     event.set_host(requested_copy_->target->name);
     event.set_detail(format_copy_purpose(requested_copy_->purpose));
   } else if (plan.removal && !layout.get_member(*plan.removal).is_spare()) {
     const MemberView& member = layout.get_member(*plan.removal);
+    store = StoreId(member.entry->store_id());
     event = metadata::make_event(metadata::kPlacementActor, "remove replica");
     event.set_previous_host(member.host->name);
     event.set_detail(describe_removal(member));
@@ -324,10 +337,19 @@ void VolumeController::record_step(const VolumeLayout& layout, const Plan& plan)
     return;
   }
   event.set_volume(layout.get_record().name());
-  if (plan.counts_partial_copies) {
-    deferred_event_ = std::move(event);
-  } else {
-    context_.events.record_event(event);
+  pending_event_ = {std::move(event), store, plan.starts_copy()};
+}
+
+// A step whose call has failed may still be applied, until the record changes.
+void VolumeController::record_applied_step(const VersionedVolume& volume) {
+  if (!pending_event_) return;
+  const bool has_copy = std::ranges::any_of(volume.record.members(), [this](const auto& member) {
+    return StoreId(member.store_id()) == pending_event_->store && member.role() != proto::ROLE_SPARE;
+  });
+  if (has_copy == pending_event_->adds_copy) {
+    context_.events.record_event(std::exchange(pending_event_, std::nullopt)->event);
+  } else if (!member_call_.is_pending && volume.revision != member_call_.sent_revision) {
+    pending_event_.reset();
   }
 }
 
@@ -458,11 +480,7 @@ void VolumeController::read_outcome(CallState& call) {
 void VolumeController::finish_call(CallState& call, bool has_record_changed) {
   call.is_pending = false;
   pacer_.finish_step(call.step);
-  if (&call == &member_call_) {
-    std::optional<proto::Event> event = std::exchange(deferred_event_, std::nullopt);
-    if (call.last_status.ok()) partial_removal_count_ = 0;
-    if (event && call.last_status.ok()) context_.events.record_event(*event);
-  }
+  if (&call == &member_call_ && call.last_status.ok()) partial_removal_count_ = 0;
   if (has_record_changed) {
     call.failure_count = 0;
   } else {

@@ -63,6 +63,13 @@ class VolumeController {
     Timer retry_timer;
   };
 
+  // Of a step that was sent. It is recorded once the volume's record shows the change.
+  struct PendingEvent {
+    proto::Event event;
+    StoreId store;
+    bool adds_copy = false;  // Otherwise the step removes the copy in `store`.
+  };
+
   MemberHistory update_history(const proto::VolumeRecord& record,
                                const proto::OwnedVolumeReport* report);
   Plan take_step(const VersionedVolume& volume, const VolumeLayout& layout,
@@ -70,7 +77,8 @@ class VolumeController {
   void register_copies(const VolumeLayout& layout);
   void change_members(const VersionedVolume& volume, const VolumeLayout& layout, const Plan& plan);
   void abandon_members(const VersionedVolume& volume, const std::vector<uint64_t>& replica_ids);
-  void record_step(const VolumeLayout& layout, const Plan& plan);
+  void prepare_event(const VolumeLayout& layout, const Plan& plan);
+  void record_applied_step(const VersionedVolume& volume);
   bool needs_internal_attachment(const proto::VolumeRecord& record, const Plan& plan);
   bool is_converged(const proto::VolumeRecord& record,
                     const proto::OwnedVolumeReport* report) const;
@@ -98,8 +106,7 @@ class VolumeController {
   std::optional<Copy> requested_copy_;
   std::optional<BalanceMove> move_;
   uint64_t partial_removal_count_ = 0;
-  // Of a pending step that the owner is likely to refuse. Recorded if it succeeds.
-  std::optional<proto::Event> deferred_event_;
+  std::optional<PendingEvent> pending_event_;
   bool has_attempted_repair_ = false;  // Since the members' hosts last changed.
   int internal_attachment_count_ = 0;  // Since the volume last needed none.
   uint64_t last_detached_id_ = 0;      // Of the last internal attachment that was asked to end.

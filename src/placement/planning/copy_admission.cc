@@ -88,11 +88,29 @@ bool CopyAdmission::receives_repair(const HostView& target) const {
   return !is_within_limit(target_hosts_, target.name, proto::COPY_PURPOSE_REPAIR, 0, /*limit=*/0);
 }
 
-TargetSpace CopyAdmission::measure_target_space(proto::CopyPurpose purpose,
-                                                uint64_t max_store_percent) const {
+int CopyAdmission::count_incoming_copies(const HostView& target) const {
+  return sum_shares(target_hosts_, target.name, proto::COPY_PURPOSE_DRAIN) / kSharesPerCopy;
+}
+
+void CopyAdmission::set_expected_bytes(VolumeId volume, uint64_t bytes) {
+  if (const auto previous = expected_bytes_.extract(volume))
+    total_expected_bytes_ -= previous.mapped();
+  if (bytes != 0) total_expected_bytes_ += expected_bytes_[volume] = bytes;
+}
+
+uint64_t CopyAdmission::get_max_store_percent(const Copy& copy) const {
+  if (copy.target_class != TargetClass::kFastWithReserve) return copy.max_store_percent;
+  const uint64_t percent_bytes = std::max<uint64_t>(hosts_.get_capacity_bytes() / 100, 1);
+  const uint64_t reserve_percent = (total_expected_bytes_ + percent_bytes - 1) / percent_bytes;
+  return kAdmissionPercent - std::min(kAdmissionPercent, reserve_percent);
+}
+
+TargetSpace CopyAdmission::measure_target_space(const Copy& copy) const {
+  const proto::CopyPurpose purpose = copy.purpose;
+  const uint64_t max_store_percent = get_max_store_percent(copy);
   TargetSpace space;
   for (const auto& [name, host] : hosts_.get_hosts()) {
-    if (!host.is_in_service()) continue;
+    if (!host.is_in_service() || copy.excludes_host(host)) continue;
     int64_t& max_bytes = admits_target(purpose, host) ? space.available_bytes : space.busy_bytes;
     for (const StoreView& store : host.stores) {
       const auto free_bytes = static_cast<int64_t>(store.capacity_bytes * max_store_percent / 100 -
@@ -110,13 +128,16 @@ void CopyAdmission::visit_copies(absl::FunctionRef<void(VolumeId, const Copy&)> 
   }
 }
 
+int CopyAdmission::sum_shares(const SharesByName& table, const std::string& name,
+                              proto::CopyPurpose purpose) {
+  const auto found = table.find(name);
+  if (found == table.end()) return 0;
+  return std::reduce(found->second.begin(), found->second.begin() + purpose + 1);
+}
+
 bool CopyAdmission::is_within_limit(const SharesByName& table, const std::string& name,
                                     proto::CopyPurpose purpose, int added_shares, int limit) {
-  const auto found = table.find(name);
-  if (found == table.end()) return true;
-  const Shares& shares = found->second;
-  return std::accumulate(shares.begin(), shares.begin() + purpose + 1, added_shares) <=
-         limit * kSharesPerCopy;
+  return sum_shares(table, name, purpose) + added_shares <= limit * kSharesPerCopy;
 }
 
 std::vector<CopyAdmission::Charge> CopyAdmission::list_charges(const std::vector<Copy>& copies) {

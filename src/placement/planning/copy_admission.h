@@ -22,13 +22,26 @@ CopyLimits get_copy_limits(proto::CopyPurpose purpose);
 // As in "urgent_repair".
 std::string format_copy_purpose(proto::CopyPurpose purpose);
 
+// The hosts for which a drain's copy waits. It takes the first of these that has a host with space.
+enum class TargetClass : uint8_t {
+  kFastWithReserve,  // Not slow, and with space left for the guests of the draining hosts.
+  kFast,
+  kAny,
+};
+
 // The fill of one incoming member.
 struct Copy {
   proto::CopyPurpose purpose = proto::COPY_PURPOSE_REPAIR;
   std::vector<const HostView*> sources;  // Empty if the copy cannot progress.
   const HostView* target = nullptr;      // Null in a waiting copy that can go to any host.
   Reservation reservation = {};
-  uint64_t max_store_percent = kAdmissionPercent;  // Of a waiting copy.
+  // These two are of a waiting copy.
+  uint64_t max_store_percent = kAdmissionPercent;
+  TargetClass target_class = TargetClass::kAny;
+
+  bool excludes_host(const HostView& host) const {
+    return target_class != TargetClass::kAny && host.slowness.has_value();
+  }
 };
 
 // The largest copy that any store admits, or -1, among the hosts that are below their copy limit
@@ -60,8 +73,16 @@ class CopyAdmission {
   bool admits_target(proto::CopyPurpose purpose, const HostView& target) const;
   // True if a repair to `target` is requested or running.
   bool receives_repair(const HostView& target) const;
-  // Visits every host.
-  TargetSpace measure_target_space(proto::CopyPurpose purpose, uint64_t max_store_percent) const;
+  // Counts the requested and running copies to `target`, other than those of the balancer.
+  int count_incoming_copies(const HostView& target) const;
+  // Visits every host. Depends on the purpose, `max_store_percent` and `target_class` of `copy`.
+  TargetSpace measure_target_space(const Copy& copy) const;
+
+  // Replaces the size of the local copy that the volume's guest will need on a yet unknown host.
+  void set_expected_bytes(VolumeId volume, uint64_t bytes);
+  // Returns the usage that a store may have with `copy`. For kFastWithReserve, that leaves the
+  // store its share of the expected bytes.
+  uint64_t get_max_store_percent(const Copy& copy) const;
 
   // Calls visit(volume, copy) for each copy, by ascending volume.
   void visit_copies(absl::FunctionRef<void(VolumeId, const Copy&)> visit) const;
@@ -86,6 +107,8 @@ class CopyAdmission {
     std::vector<Charge> charges;
   };
 
+  static int sum_shares(const SharesByName& table, const std::string& name,
+                        proto::CopyPurpose purpose);
   static bool is_within_limit(const SharesByName& table, const std::string& name,
                               proto::CopyPurpose purpose, int added_shares, int limit);
   std::vector<Charge> list_charges(const std::vector<Copy>& copies);
@@ -97,6 +120,8 @@ class CopyAdmission {
   SharesByName source_hosts_;
   SharesByName source_domains_;
   uint64_t release_count_ = 0;
+  absl::flat_hash_map<VolumeId, uint64_t> expected_bytes_;  // Never iterated.
+  uint64_t total_expected_bytes_ = 0;
 };
 
 }  // namespace remora::placement

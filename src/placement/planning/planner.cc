@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 #include <ranges>
 #include <tuple>
 
@@ -16,6 +17,14 @@ constexpr int kMaxPlannedMembers = metadata::kMaxMembers - 1;
 // The other entries are reserved for repairs.
 constexpr int kMaxMembersWithoutRepair = kMaxPlannedMembers - kCopyCount;
 
+// A drain promotes no spare on a host that is fuller than its best target by more than this share.
+constexpr double kMaxSpareUsageExcess = 0.05;
+
+double get_usage(const HostView& host) {
+  return static_cast<double>(host.get_bytes_after_copies()) /
+         static_cast<double>(std::max<uint64_t>(host.get_capacity_bytes(), 1));
+}
+
 bool is_repair(const VolumeLayout& layout) {
   return layout.count_hosts(&MemberView::is_live_copy) < kCopyCount;
 }
@@ -29,12 +38,26 @@ bool accepts_copy(const VolumeLayout& layout, const HostView& host) {
          !layout.get_history().failing_hosts.contains(host.name);
 }
 
+// True for a copy on a full store that is still complete, because the volume's writes wait.
+bool is_blocking_copy(const MemberView& member) {
+  return member.is_online_full() && member.is_reported_complete && !member.is_writable &&
+         member.lacks_space();
+}
+
+bool is_live_incoming(const MemberView& member) { return member.is_incoming() && !member.is_dead; }
+
 const StoreView* choose_new_member_store(const VolumeLayout& layout, const HostView& host,
                                          uint64_t max_percent) {
-  const uint64_t copy_bytes = layout.get_copy_bytes();
+  uint64_t copy_bytes = layout.get_copy_bytes();
   std::vector<StoreId> used_stores;
   for (const MemberView& member : layout.get_members()) {
-    if (member.host == &host) used_stores.emplace_back(member.entry->store_id());
+    if (member.host != &host) continue;
+    used_stores.emplace_back(member.entry->store_id());
+    if (!is_blocking_copy(member)) continue;
+    // The new member resumes the writes, which `member` then misses and which compete with the fill
+    // for space. So there is one such copy at a time, and its store has room for growth.
+    if (layout.count_members(is_live_incoming) != 0) return nullptr;
+    copy_bytes = std::clamp(layout.get_record().size_bytes(), copy_bytes, 2 * copy_bytes);
   }
   const StoreView* store =
       host.find_reusing_store(VolumeId(layout.get_record().id()), copy_bytes, max_percent);
@@ -72,6 +95,7 @@ class Planner {
     plan_.is_urgent = layout_.is_stalled() || is_repair_;
     if (layout_.is_stalled()) plan_stall_spares();
     if (!plan_.has_step()) plan_copy();
+    if (!plan_.has_step() && !plan_.copy) plan_straggler_move();
     if (!plan_.has_step() && !plan_.copy) plan_zone_move();
     if (!plan_.has_step() && !plan_.copy && move) plan_move(*move);
     if (!plan_.has_step()) plan_spare();
@@ -235,27 +259,73 @@ class Planner {
       plan_.space_request = make_space_request();
       return set_wait_reason(describe_missing_target(plan_.space_request->excluded_domains));
     }
-    plan_.copy =
-        Copy{purpose,
-             layout_.list_copy_sources(),
-             is_repair_ ? nullptr : guest_host,
-             {.total_bytes = layout_.get_copy_bytes(), .request_rate = layout_.get_request_rate()},
-             max_percent_};
+    plan_.copy = make_copy(purpose, is_repair_ ? nullptr : guest_host);
+    if (purpose == proto::COPY_PURPOSE_DRAIN) {
+      plan_.copy->target_class = choose_target_class(*plan_.copy, nullptr);
+      return start_drain_copy(nullptr);
+    }
     if (!admission_.admits_copy(*plan_.copy)) return set_wait_reason(kAdmissionWaitReason);
     const auto is_admitted = [&](const HostView& host) {
       return admission_.admits_target(purpose, host);
     };
     // A host's copies share its rate, and a third of a device's volumes have their guests there.
     const HostView* target = !is_repair_ ? nullptr : find_target([&](const HostView& host) {
-      return !admission_.receives_repair(host) && is_admitted(host);
+      return !admission_.receives_repair(host) && !host.slowness && is_admitted(host);
     });
     if (target == nullptr) target = find_target(is_admitted);
     if (target == nullptr) return set_wait_reason(kAdmissionWaitReason);
     start_copy(*target, ReplicaId());
   }
 
+  bool is_in_target_class(const Copy& copy, const HostView& host) const {
+    return !copy.excludes_host(host) &&
+           choose_copy_store(layout_, host, admission_.get_max_store_percent(copy)) != nullptr;
+  }
+
+  TargetClass choose_target_class(Copy copy, const MemberView* straggler) const {
+    for (const TargetClass candidate : {TargetClass::kFastWithReserve, TargetClass::kFast}) {
+      copy.target_class = candidate;
+      const auto is_target = std::bind_front(&Planner::is_in_target_class, this, std::cref(copy));
+      if (find_far_target(is_target, straggler) != nullptr) return candidate;
+    }
+    return TargetClass::kAny;
+  }
+
+  void start_drain_copy(const MemberView* straggler) {
+    const Copy& copy = *plan_.copy;
+    const auto is_admitted = [&](const HostView& host) {
+      return admission_.admits_target(copy.purpose, host) && is_in_target_class(copy, host);
+    };
+    const HostView* target = admission_.admits_copy(copy)
+                                 ? find_far_target(is_admitted, straggler, /*is_drain=*/true)
+                                 : nullptr;
+    if (target == nullptr) return set_wait_reason(kAdmissionWaitReason);
+    start_copy(*target, straggler != nullptr ? straggler->id : ReplicaId());
+  }
+
+  // Restarts a drain's copy to a slow host on another one.
+  void plan_straggler_move() {
+    const auto straggler = std::ranges::find_if(
+        members_, std::bind_front(&VolumeLayout::is_straggler, std::cref(layout_)));
+    if (straggler == members_.end()) return;
+    Copy copy = make_copy(proto::COPY_PURPOSE_DRAIN, nullptr);
+    copy.target_class = choose_target_class(copy, &*straggler);
+    if (copy.target_class == TargetClass::kAny) return;
+    plan_.copy = std::move(copy);
+    start_drain_copy(&*straggler);
+  }
+
+  Copy make_copy(proto::CopyPurpose purpose, const HostView* target) const {
+    return {purpose,
+            layout_.list_copy_sources(),
+            target,
+            {.total_bytes = layout_.get_copy_bytes(), .request_rate = layout_.get_request_rate()},
+            max_percent_};
+  }
+
   void start_copy(const HostView& target, ReplicaId replaced_replica) {
-    const StoreId store = choose_copy_store(layout_, target, max_percent_, replaced_replica)->id;
+    const uint64_t max_percent = admission_.get_max_store_percent(*plan_.copy);
+    const StoreId store = choose_copy_store(layout_, target, max_percent, replaced_replica)->id;
     plan_.copy->reservation.store = store;
     plan_.is_copy_admitted = true;
     plan_.additions.push_back({&target, store, proto::ROLE_INCOMING, replaced_replica});
@@ -273,16 +343,19 @@ class Planner {
 
   // Waits for a busy host of the best zone that has space. There it prefers a host with another
   // volume of the VM, so that the VM can move there without a copy. Next is the first listed spare
-  // in an unused domain, which has the newest writes. For a repair, a third copy in a used domain
-  // is better than none.
-  const HostView* find_far_target(HostPredicate predicate,
-                                  const MemberView* replaced = nullptr) const {
+  // in an unused domain, which has the newest writes. A drain skips that spare for a host that is
+  // emptier or receives fewer copies, since those share a host's rate. For a repair, a third copy
+  // in a used domain is better than none.
+  const HostView* find_far_target(HostPredicate predicate, const MemberView* replaced = nullptr,
+                                  bool is_drain = false) const {
     const auto is_remaining = [&](const MemberView& member) {
       return member.is_kept_copy() && &member != replaced;
     };
     const DomainSet domains = layout_.collect_domains(is_remaining);
     const HostList copy_hosts = layout_.collect_hosts(is_remaining);
-    const int max_cost = replaced != nullptr ? zone_goal_.get_cost(*replaced->host, copy_hosts) - 1
+    // A complete copy moves only to a better zone.
+    const int max_cost = replaced != nullptr ? zone_goal_.get_cost(*replaced->host, copy_hosts) -
+                                                   (replaced->is_full() ? 1 : 0)
                                              : zone_goal_.get_max_cost();
     const HostView* any_target =
         zone_goal_.find_cheapest_host(copy_hosts, max_cost, [&](HostPredicate is_in_zone) {
@@ -301,12 +374,34 @@ class Planner {
       const HostView& host = hosts_.get_host(name);
       if (host.is_eligible() && !domains.contains(host.domain) && is_target(host)) return &host;
     }
+    const HostView* drain_target = is_drain ? find_least_busy_host(domains, is_target) : nullptr;
+    if (is_drain && drain_target == nullptr) return nullptr;
     for (const proto::Member& entry : record_.members()) {
       const MemberView& member = layout_.get_member(ReplicaId(entry.replica_id()));
       const HostView& host = *member.host;
-      if (member.is_kept_spare() && !domains.contains(host.domain) && is_target(host)) return &host;
+      if (member.is_kept_spare() && !domains.contains(host.domain) && is_target(host) &&
+          (!is_drain || is_equally_suited(host, *drain_target)))
+        return &host;
     }
-    return hosts_.find_least_loaded(domains, is_target);
+    return is_drain ? drain_target : hosts_.find_least_loaded(domains, is_target);
+  }
+
+  bool is_equally_suited(const HostView& host, const HostView& best) const {
+    return admission_.count_incoming_copies(host) <= admission_.count_incoming_copies(best) &&
+           get_usage(host) <= get_usage(best) + kMaxSpareUsageExcess;
+  }
+
+  const HostView* find_least_busy_host(const DomainSet& excluded_domains,
+                                       HostPredicate predicate) const {
+    const HostView* best = nullptr;
+    int best_count = std::numeric_limits<int>::max();
+    hosts_.find_least_loaded(excluded_domains, [&](const HostView& host) {
+      const int count = admission_.count_incoming_copies(host);
+      if (count < best_count && predicate(host))
+        std::tie(best, best_count) = std::pair(&host, count);
+      return best_count == 0;
+    });
+    return best;
   }
 
   // Moves one far copy at a time to a better zone, after the local copy. The copies of a guest that
@@ -325,11 +420,7 @@ class Planner {
         plan_.needs_domain = plan_.needs_space = true;
         continue;
       }
-      plan_.copy = Copy{
-          proto::COPY_PURPOSE_ZONE,
-          layout_.list_copy_sources(),
-          nullptr,
-          {.total_bytes = layout_.get_copy_bytes(), .request_rate = layout_.get_request_rate()}};
+      plan_.copy = make_copy(proto::COPY_PURPOSE_ZONE, nullptr);
       const auto is_admitted = [this](const HostView& host) {
         return admission_.admits_target(proto::COPY_PURPOSE_ZONE, host);
       };
@@ -525,11 +616,7 @@ class Planner {
   }
 
   void plan_move(const BalanceMove& move) {
-    Copy copy{
-        proto::COPY_PURPOSE_BALANCE,
-        layout_.list_copy_sources(),
-        move.target,
-        {.total_bytes = layout_.get_copy_bytes(), .request_rate = layout_.get_request_rate()}};
+    Copy copy = make_copy(proto::COPY_PURPOSE_BALANCE, move.target);
     if (!can_move_copy(layout_, move) || !admission_.admits_copy(copy)) return;
     plan_.copy = std::move(copy);
     start_copy(*move.target, move.replica);

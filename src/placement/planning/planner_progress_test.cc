@@ -70,6 +70,14 @@ class ProgressModel {
     }
   }
 
+  // Draws from its own generator, so the other events of a seed do not depend on it.
+  void change_drain_preferences(sim::Random& random) {
+    admission_.set_expected_bytes(VolumeId(1), random.draw_index(4) * kCopyBytes);
+    hosts_.update_host(random.draw_element(names_), [&](HostView& host) {
+      host.slowness = host.slowness ? std::nullopt : std::optional(Slowness{10, kCopyBytes});
+    });
+  }
+
   // Returns false if the owner changes nothing.
   bool apply_step() {
     const proto::OwnedVolumeReport report = make_report();
@@ -243,12 +251,14 @@ class ProgressModel {
 };
 
 TEST(PlannerProgressTest, ReachesThreeCopiesIfThreeDomainsHaveRoom) {
-  constexpr uint64_t kSeedCount = 4000;
+  constexpr uint64_t kSeedCount = 8000;
   uint64_t repairable_count = 0;
   for (uint64_t seed = 1; seed <= kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     ProgressModel model(seed);
+    sim::Random random(~seed);
     for (uint64_t event_count = 0; event_count < seed % 60; ++event_count) {
+      if (seed > kSeedCount / 2) model.change_drain_preferences(random);
       model.apply_random_event();
       model.apply_step();
     }

@@ -40,6 +40,7 @@ void add_host(HostTable& hosts, const std::string& description, uint64_t live_by
                                                    : live_bytes,
         .is_nearly_full = has(":full"),
     });
+    if (has(":slow")) host.slowness = {.factor = 10, .deficit_bytes = kGiB};
     if (has(":two-stores")) host.stores.push_back({.id = StoreId(2), .capacity_bytes = 100 * kGiB});
   });
 }
@@ -233,6 +234,16 @@ const std::vector<Scenario> kScenarios = {
     {"DrainNeedsUnusedDomain", "A B C:draining D=B", "A B C D?", "A", "", "", "unused domain"},
 
     {"DrainAvoidsBusyTarget", "A B C:draining D:busy E", "A B C D?", "A", "+E"},
+    {"DrainPrefersALessLoadedHostToASpare", "A B C:draining D E:tight", "A B C E?", "A", "+D"},
+    {"DrainAvoidsSlowHost", "A B C:draining D:slow E", "A B C D?", "A", "+E"},
+    {"DrainWaitsForAFastHost", "A B C:draining D:slow E:busy", "A B C D? E?", "A", "", "", "other copies"},
+    {"DrainUsesSlowHostAsLastResort", "A B C:draining D:slow E:full", "A B C D?", "A", "+D"},
+    {"RepairPrefersFastHost", "A B C:absent D:slow E", "A B C D?", "A", "+E"},
+    {"StragglerRestartsElsewhere", "A B C:draining D:slow E", "A:large B C D+", "A", "+E"},
+    {"RestartedStragglerIsRemoved", "A C:draining B:slow D E F", "A:large B+ C D E+:replaces-B F?", "A", "-B"},
+    {"StragglerRestartsOnlyOnce", "A C:draining D E:slow F G", "A:large C D E+:replaces-B F? G?", "A", ""},
+    {"StragglerWithMoreDataThanTheDeficitStays", "A B C:draining D:slow E F", "A:huge B C D+:large E? F?", "A", ""},
+    {"LocalCopyIsNoStraggler", "A:draining B C D:slow E F", "A:large B C D+ E? F?", "D", ""},
     {"LocalityWaitsForBusyGuestHost", "A B C D E:busy F", "A B C D? F?", "E", "", "", "other copies"},
     {"DrainWaitsForBusySource", "A B:sending C:draining D E F", "A B C D? E?", "A", "", "", "other copies"},
     {"OwnersCopyIsNoSource", "A:sending B C:draining D E", "A B C D?", "A", "+D"},
@@ -364,6 +375,31 @@ TEST(PlannerTest, SpareInAnotherZoneNeedsAReportSinceTheStall) {
   EXPECT_FALSE(inputs.make_plan().has_step());
   inputs.hosts.update_host("F", [](HostView& host) { host.report_time = Instant() + 1ms; });
   EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "?F");
+}
+
+TEST(PlannerTest, DrainPrefersTheHostWithTheFewestCopies) {
+  Inputs inputs({.hosts = "A B C:draining D E F", .members = "A B C D?", .guest = "A"});
+  inputs.add_copies(proto::COPY_PURPOSE_DRAIN, "X", "D", 0, /*count=*/2);
+  inputs.add_copies(proto::COPY_PURPOSE_DRAIN, "X", "E", 0, /*count=*/1);
+  EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "+F");
+  inputs.add_copies(proto::COPY_PURPOSE_DRAIN, "X", "F", 0, /*count=*/1);
+  EXPECT_EQ(describe_step(inputs.record, inputs.make_plan()), "+E");
+}
+
+TEST(PlannerTest, RepairBesideACompleteCopyNeedsRoomForGrowthAndRunsAlone) {
+  const auto plan_step = [](const char* members, uint64_t size_gib, uint64_t used_gib) {
+    Inputs inputs(
+        {.hosts = "A B:full:two-stores C:full:two-stores", .members = members, .guest = "A"});
+    inputs.record.set_size_bytes(size_gib * kGiB);
+    inputs.hosts.update_host("C",
+                             [&](HostView& host) { host.stores[1].live_bytes = used_gib * kGiB; });
+    return describe_step(inputs.record, inputs.make_plan());
+  };
+  EXPECT_EQ(plan_step("A:huge B C:unwritable", 16, 70), "+C");
+  EXPECT_EQ(plan_step("A:huge B C:unwritable", 1000, 70), "");
+  EXPECT_EQ(plan_step("A:huge B C:unwritable", 1000, 50), "+C");
+  EXPECT_EQ(plan_step("A:huge B C:unwritable:behind", 1000, 70), "+C");
+  EXPECT_EQ(plan_step("A:huge B:unwritable C:unwritable B+:new-store", 16, 0), "");
 }
 
 TEST(PlannerTest, CountsCopiesInFlight) {

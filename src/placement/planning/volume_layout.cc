@@ -7,6 +7,8 @@
 namespace remora::placement {
 namespace {
 
+constexpr double kMinRestartSpeedup = 2;
+
 std::string describe_takeover_remedy(const MemberView& member) {
   const std::string& host = member.host->name;
   if (member.host->has_lost(*member.entry)) return "it cannot return";
@@ -306,12 +308,37 @@ proto::CopyPurpose VolumeLayout::get_copy_purpose(const MemberView& incoming) co
   if (count_hosts(&MemberView::is_live_full) < kCopyCount) return get_repair_purpose();
   if (incoming.is_local || incoming.is_destination) return proto::COPY_PURPOSE_LOCALITY;
   const ReplicaId replaced_id(incoming.entry->replaced_replica_id());
-  if (replaced_id == ReplicaId()) return proto::COPY_PURPOSE_DRAIN;
+  const auto is_drained = [](const MemberView& member) {
+    return member.is_live_full() && !member.is_kept && member.host->is_draining;
+  };
+  if (replaced_id == ReplicaId() || std::ranges::any_of(members_, is_drained))
+    return proto::COPY_PURPOSE_DRAIN;
   const auto replaced = std::ranges::find(members_, replaced_id, &MemberView::id);
   const bool improves_zone =
       replaced != members_.end() &&
       get_zone_cost(*incoming.host, incoming) < get_zone_cost(*replaced->host, incoming);
   return improves_zone ? proto::COPY_PURPOSE_ZONE : proto::COPY_PURPOSE_BALANCE;
+}
+
+// A copy restarts at most once, because its source may be what is slow. The deficit shows that the
+// slowness has cost more than the restart does, so a short stall restarts no large copy.
+bool VolumeLayout::is_straggler(const MemberView& member) const {
+  const std::optional<Slowness>& slowness = member.host->slowness;
+  if (!slowness || !member.is_incoming() || !member.is_kept || member.is_replaced ||
+      member.entry->replaced_replica_id() != 0 ||
+      get_copy_purpose(member) != proto::COPY_PURPOSE_DRAIN) {
+    return false;
+  }
+  const auto copy_bytes = static_cast<double>(get_copy_bytes());
+  const double remaining_bytes = copy_bytes - static_cast<double>(member.live_bytes);
+  return member.live_bytes <= slowness->deficit_bytes &&
+         remaining_bytes * slowness->factor > kMinRestartSpeedup * copy_bytes;
+}
+
+uint64_t VolumeLayout::get_expected_local_bytes() const {
+  const bool must_move = has_guest(record_) && !record_.has_successor() &&
+                         hosts_.get_host(record_.attachment().host()).is_draining;
+  return must_move ? get_copy_bytes() : 0;
 }
 
 std::vector<Copy> VolumeLayout::list_copies() const {
@@ -321,6 +348,7 @@ std::vector<Copy> VolumeLayout::list_copies() const {
     // A member that the owner's report does not list yet is about to start.
     const bool is_progressing =
         hosts_.get_host(metadata::get_owner(record_).host()).is_up && member.is_reachable &&
+        !history_.sourceless_members.contains(member.id) &&
         (member.is_writable || find_member_state(report_, *member.entry) == nullptr);
     copies.push_back(
         {get_copy_purpose(member),

@@ -39,12 +39,16 @@ struct MemberHistory {
   std::set<std::string> retryable_hosts;
   // The owner does not report them as complete, and is not so new that this is expected.
   std::set<ReplicaId> unverified_members;
-  std::set<ReplicaId> stuck_members;    // Incomplete, and no fill reaches their host.
+  std::set<ReplicaId> stuck_members;  // Incomplete, and no fill reaches their host.
+  // Incoming, without progress, and no member is complete, as when every copy of a block is
+  // damaged.
+  std::set<ReplicaId> sourceless_members;
   std::set<std::string> sibling_hosts;  // They hold a copy of another volume of the same VM.
   std::set<ReplicaId> offline_spares;   // Out of service for some seconds, without a grant.
-  Instant stall_time = Instant::min();  // When the owner was first seen to report its current stall.
-  uint64_t partial_removal_count = 0;   // Refused removals with counts_partial_copies, in a row.
-  const CloneSet* clones = nullptr;     // Null if none depends on the volume.
+  Instant stall_time =
+      Instant::min();                  // When the owner was first seen to report its current stall.
+  uint64_t partial_removal_count = 0;  // Refused removals with counts_partial_copies, in a row.
+  const CloneSet* clones = nullptr;    // Null if none depends on the volume.
 };
 
 struct MemberView {
@@ -67,6 +71,8 @@ struct MemberView {
   bool is_spare() const { return entry->role() == proto::ROLE_SPARE; }
   bool is_incoming() const { return entry->role() == proto::ROLE_INCOMING; }
   bool is_full() const { return entry->role() == proto::ROLE_FULL; }
+  // The record lets it count toward a commit.
+  bool is_counted() const { return !entry->is_excluded() && !entry->is_unannounced(); }
   bool is_live_copy() const { return !is_dead && !is_spare(); }
   bool is_live_full() const { return !is_dead && is_full(); }
   bool is_online_full() const { return is_reachable && is_full(); }
@@ -170,6 +176,10 @@ class VolumeLayout {
   std::vector<const HostView*> list_copy_sources() const;
   // Returns the purpose of a copy that replaces a dead member.
   proto::CopyPurpose get_repair_purpose() const;
+  // True for a drain's copy to a slow host, if a new copy to another host would finish far sooner.
+  bool is_straggler(const MemberView& member) const;
+  // Returns the size of the local copy that the guest will need once it leaves its draining host.
+  uint64_t get_expected_local_bytes() const;
   // Returns the fills of the incoming members.
   std::vector<Copy> list_copies() const;
 

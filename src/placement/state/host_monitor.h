@@ -10,6 +10,7 @@
 #include "io/network.h"
 #include "metadata/record_cache.h"
 #include "placement/state/command_deadline.h"
+#include "placement/state/fill_rate_tracker.h"
 #include "placement/state/host_table.h"
 #include "placement/state/reachability_tracker.h"
 #include "placement/state/reported_state.h"
@@ -140,6 +141,7 @@ class HostMonitor {
   Duration poll_interval_;
   ReachabilityTracker reachability_;
   RestartTracker restarts_;
+  FillRateTracker fill_rates_;
   std::list<SnapshotRead> snapshot_reads_;
   metadata::RecordCache<proto::HostRecord> records_;
   metadata::RecordCache<proto::HostPolicy> policies_;

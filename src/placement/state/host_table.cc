@@ -78,6 +78,9 @@ bool HostTable::has_other_domain(const DomainSet& excluded_domains) const {
 void HostTable::update_indexes(Entry& entry) {
   const HostView& host = *entry.view;
   const bool is_in_service = host.is_in_service();
+  capacity_bytes_ -= entry.counted_capacity_bytes;
+  entry.counted_capacity_bytes = is_in_service ? host.get_capacity_bytes() : 0;
+  capacity_bytes_ += entry.counted_capacity_bytes;
   const auto update_index = [&](LoadIndex& index, std::optional<LoadIndex::iterator>& position,
                                 double load) {
     const LoadIndex::key_type key(load, host.load, host.name);

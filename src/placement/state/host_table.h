@@ -45,6 +45,7 @@ class HostTable {
   // Counts the domains that have a host in service.
   size_t count_domains() const { return host_count_by_domain_.size(); }
   bool has_other_domain(const DomainSet& excluded_domains) const;
+  uint64_t get_capacity_bytes() const { return capacity_bytes_; }  // Of the hosts in service.
   bool has_zones() const { return zoned_host_count_ != 0; }
 
   // The operator's limits, which apply to all hosts.
@@ -58,6 +59,7 @@ class HostTable {
   struct Entry {
     HostView* view = nullptr;
     // Set while the host is in service.
+    uint64_t counted_capacity_bytes = 0;
     std::optional<std::string> counted_domain;
     std::optional<LoadIndex::iterator> load_position;
     std::optional<LoadIndex::iterator> copy_load_position;
@@ -71,7 +73,8 @@ class HostTable {
   absl::flat_hash_map<std::string, Entry> hosts_by_name_;  // Faster; never iterated.
   int spare_count_ = 0;
   int zoned_host_count_ = 0;
-  // These three cover the hosts in service.
+  // These four cover the hosts in service.
+  uint64_t capacity_bytes_ = 0;
   LoadIndex hosts_by_load_;
   LoadIndex hosts_by_copy_load_;
   std::map<std::string, int> host_count_by_domain_;

@@ -114,11 +114,13 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
   report_time = time;
   ended_reservations.clear();
   std::vector<ReplicaView> reported_replicas = decode_replicas(report);
-  const auto has_fill_progress = [this](const ReplicaView& replica) {
-    return replica.filled_bytes != 0 &&
-           replica.filled_bytes != get_replica(replica.id).filled_bytes;
-  };
-  if (std::ranges::any_of(reported_replicas, has_fill_progress)) fill_time = time;
+  for (const ReplicaView& replica : reported_replicas) {
+    if (replica.filled_bytes == 0) continue;
+    const uint64_t previous_bytes = get_replica(replica.id).filled_bytes;
+    if (replica.filled_bytes == previous_bytes) continue;
+    fill_time = time;
+    filled_bytes += replica.filled_bytes - std::min(replica.filled_bytes, previous_bytes);
+  }
   if (report.base_version() == 0) {
     replicas = std::move(reported_replicas);
   } else {
@@ -162,7 +164,7 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
 
 std::vector<uint64_t> HostView::encode_planning_state() const {
   std::vector<uint64_t> state{boot_count,  is_up,       is_awaiting_poll, is_absent,
-                              is_draining, is_retiring, is_declared_lost, has_space()};
+                              is_draining, is_retiring, is_declared_lost, has_space(), slowness.has_value()};
   for (const StoreView& store : stores) {
     state.insert(state.end(), {store.id.value(), store.is_failed, store.missing_since.has_value(),
                                store.is_absent, store.is_copy_blocked, store.is_nearly_full,

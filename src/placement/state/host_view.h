@@ -84,6 +84,12 @@ struct Reservation {
   uint64_t request_rate = 0;
 };
 
+// Of a host that receives its copies far more slowly than most others. See FillRateTracker.
+struct Slowness {
+  double factor = 1;           // The median rate over the host's.
+  uint64_t deficit_bytes = 0;  // What it would have received in addition at the median rate.
+};
+
 // The group of each domain that has one. Both names are in their normal form.
 using DomainGroups = std::map<std::string, std::string>;
 
@@ -109,6 +115,8 @@ struct HostView {
   Instant maintenance_end_time = Instant::min();  // The replacement delay starts anew there.
   Instant report_time = Instant::min();           // When the last answered poll was sent.
   Instant fill_time = Instant::min();  // Of the last report that showed a fill's progress.
+  uint64_t filled_bytes = 0;           // The progress that all reports have shown.
+  std::optional<Slowness> slowness;
   // These three keep the last report's values while the host is down.
   std::vector<StoreView> stores;
   std::vector<ReplicaView> replicas;  // By ascending id.
