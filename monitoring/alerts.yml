@@ -149,6 +149,13 @@ groups:
         annotations:
           summary: All copies but repairs are paused.
           runbook: docs/monitoring.md#remoracopyingpaused
+      - alert: RemoraDomainGroupUnused
+        expr: max(remora_cluster_conditions{code="domain_group_unused"}) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: An entry of domain_groups matches no host.
+          runbook: docs/monitoring.md#remoradomaingroupunused
       - alert: RemoraCoreWait
         expr: max by (host) (remora_cluster_host_condition{code="core_wait"})
         for: 15m

@@ -261,6 +261,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'remora_cluster_conditions{code="domain_group_unused"}', values: 0 1x120}
+    alert_rule_test:
+      - {alertname: RemoraDomainGroupUnused, eval_time: 120m}
+      - alertname: RemoraDomainGroupUnused
+        eval_time: 121m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "An entry of domain_groups matches no host."
+              runbook: docs/monitoring.md#remoradomaingroupunused
+
+  - interval: 1m
+    input_series:
       - {series: 'remora_cluster_host_condition{code="core_wait",host="h"}', values: _ 1x15}
     alert_rule_test:
       - {alertname: RemoraCoreWait, eval_time: 15m}

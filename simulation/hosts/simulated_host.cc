@@ -37,7 +37,10 @@ SimulatedHost::SimulatedHost(HostIo io, DataModel& data, const metadata::HostDir
       io.network.listen(record_.address(), std::bind_front(&rpc::Server::accept, &server_)).value();
   record_.set_address(listener_->get_address());
   record_.set_domain(data.get_hosts().at(name).domain);
-  for (const StoreId store : data.get_hosts().at(name).stores) record_.add_store_ids(store.value());
+  for (const StoreId store : data.get_hosts().at(name).stores) {
+    record_.add_store_ids(store.value());
+    record_.add_store_capacity_bytes(data.get_store(store).capacity_bytes);
+  }
   REMORA_CHECK(peers_.emplace(name, this).second);
 
   attachment_watch_ =

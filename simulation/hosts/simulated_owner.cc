@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "metadata/volume_settings.h"
+#include "replication/record/witnesses.h"
 
 namespace remora::fleet {
 
@@ -105,11 +106,16 @@ void SimulatedOwner::update_settings(const proto::VolumeUpdate& update, StatusCa
 void SimulatedOwner::advance_record() {
   const auto is_member_promotable = std::bind_front(&SimulatedOwner::is_promotable, this);
   if (!is_serving_ || !writer_.is_idle() || writer_.is_superseded()) return;
-  if (!can_prune_ends() && std::ranges::none_of(get_record().members(), is_member_promotable)) {
+  const auto is_announceable = [this](const proto::Member& member) {
+    return member.is_unannounced() && is_online(member);
+  };
+  if (!can_prune_ends() && std::ranges::none_of(get_record().members(), is_member_promotable) &&
+      std::ranges::none_of(get_record().members(), is_announceable)) {
     return;
   }
   submit_change(
-      [this](proto::VolumeRecord& record) {
+      [this, is_announceable](proto::VolumeRecord& record) {
+        record_announcements(record, is_announceable);
         for (proto::Member& member : *record.mutable_members()) {
           if (is_promotable(member)) member.set_role(proto::ROLE_FULL);
         }
@@ -158,7 +164,8 @@ proto::OwnedVolumeReport SimulatedOwner::make_report() const {
     ++online_count;
     state.set_is_accepting_writes(true);
     state.set_is_complete(replica->missing_bytes == 0);
-    if (!state.is_complete() && member.role() != proto::ROLE_SPARE) report.set_is_converged(false);
+    if (member.is_unannounced() || (!state.is_complete() && member.role() != proto::ROLE_SPARE))
+      report.set_is_converged(false);
   }
   // An owner is neither converged nor stalled before its first heartbeats, which create the
   // replicas.

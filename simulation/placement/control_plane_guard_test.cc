@@ -73,6 +73,21 @@ TEST_F(ControlPlaneGuardTest, KeepsTheLastPlacementInstance) {
   EXPECT_EQ(request_grant("host4"), "granted");
 }
 
+TEST_F(ControlPlaneGuardTest, DrainedHostWithAServiceIsSafeToRebootOnlyWithAGrant) {
+  const auto list_safe_hosts = [this] {
+    std::vector<std::string> names;
+    const proto::ClusterStatus status = get_status();
+    for (const auto& host : status.hosts()) {
+      if (host.is_safe_to_reboot()) names.push_back(host.name());
+    }
+    return names;
+  };
+  for (const char* host : {"host0", "host1", "host4", "host5"}) drain_host(host);
+  EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host5"));
+  EXPECT_EQ(request_grant("host0"), "granted");
+  EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host0", "host5"));
+}
+
 TEST_F(ControlPlaneGuardTest, InstanceOfAnEarlierReleaseIsNoStandby) {
   Instance& instance = instances.at("placement1");
   instance.process.crash();

@@ -285,5 +285,36 @@ TEST_F(MaintenanceTest, RepeatedCommandKeepsTheMaxDowntime) {
   EXPECT_EQ(record->entries(0).max_downtime_seconds(), 7200);
 }
 
+TEST_F(MaintenanceTest, GrantLeavesEnoughWitnessesForATakeover) {
+  start_cluster(5);
+  add_hosts(1, 100 * kGiB);  // The most loaded, so its spare displaces no other.
+  ASSERT_TRUE(call_on_volume(rpc::kDetachVolume, "db").ok());
+  for (const std::string& host : list_hosts("db", proto::ROLE_SPARE))
+    ASSERT_EQ(request_grant(host), "granted");
+  request_grant("host1");
+  scheduler.run_for(5s);
+  EXPECT_THAT(request_grant("host1"), HasSubstr("to attach or recover the volume"));
+}
+
+TEST_F(MaintenanceTest, ExcludedMemberDoesNotCount) {
+  start_cluster(4);
+  change_volume(get_record("db").id(),
+                [](auto& record) { record.mutable_members(2)->set_is_excluded(true); });
+  EXPECT_THAT(request_grant("host1"), HasSubstr("host2 does not count until"));
+}
+
+TEST_F(MaintenanceTest, AttachedSnapshotBlocksTheGrant) {
+  start_cluster(6);
+  change_volume(get_record("db").id(), [](proto::VolumeRecord& record) {
+    record.add_snapshots()->set_name("monday");
+    record.mutable_snapshots(0)->add_attached_hosts("host5");
+  });
+  scheduler.run_for(1s);
+  EXPECT_THAT(request_grant("host5"), HasSubstr("snapshot detach db@monday --host host5"));
+  change_volume(get_record("db").id(), [](auto& record) { record.clear_snapshots(); });
+  scheduler.run_for(1s);
+  EXPECT_EQ(request_grant("host5"), "granted");
+}
+
 }  // namespace
 }  // namespace remora::placement

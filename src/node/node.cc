@@ -174,7 +174,11 @@ proto::HostRecord Node::make_host_record() const {
   record.set_domain(options_.domain);
   record.set_zone(options_.zone);
   record.set_boot_count(services_ ? services_->host.boot_count : 0);
-  for (const auto& [id, store] : stores_.get_stores()) record.add_store_ids(id.value());
+  for (const auto& [id, store] : stores_.get_stores()) {
+    record.add_store_ids(id.value());
+    record.add_store_capacity_bytes(store != nullptr ? store->get_summary().usage.capacity_bytes
+                                                     : 0);
+  }
   return record;
 }
 

@@ -51,7 +51,7 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
       control_plane_(context_, network, options.control_plane, options.listen_address),
       volume_commands_(context_, reconciler_, dependents_),
       attachment_commands_(context_, reconciler_),
-      host_commands_(context_, reconciler_, maintenance_),
+      host_commands_(context_, reconciler_, maintenance_, control_plane_),
       maintenance_commands_(context_, reconciler_, maintenance_, control_plane_),
       copy_limiter_(context_, reconciler_) {}
 

@@ -214,3 +214,15 @@ def test_removal_waits_while_a_source_can_resume(cluster):
         cluster.run("host remove host0 --keep-credentials --timeout 1")
     source_handle.shutdown()
     cluster.run("host remove host0 --keep-credentials")
+
+
+@pytest.mark.cluster(nodes=5)
+def test_detach_beside_an_offline_spare_leaves_the_copies_complete(cluster):
+    cluster.run("volume create db --size 1MiB --host host0")
+    cluster.run("volume attach db --host host0")
+    hosts = {member["role"]: member["host"] for member in cluster.run("volume show db")["members"]}
+    cluster.run(f"host maintenance {hosts['spare']}")
+    cluster.kill(hosts["spare"])
+    cluster.run("volume detach db")
+    wait_until(lambda: cluster.run("status")["health"] == "ok")
+    cluster.run(f"host maintenance {hosts['full']} --timeout 30")

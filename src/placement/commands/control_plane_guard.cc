@@ -70,11 +70,9 @@ void ControlPlaneGuard::probe_instance(const std::string& endpoint, StatusCallba
     return network_.connect(endpoint, metadata::kPlacementName);
   };
   instance_channels_.try_emplace(endpoint, context_.loop, metadata::kPlacementName, open_stream)
-      .first->second.call_raw(
-          rpc::kCheckLeader, {}, kProbeTimeout,
-          [done = std::move(done)](const absl::Status& status, rpc::Payload) mutable {
-            done(status);
-          });
+      .first->second.call_raw(rpc::kCheckLeader, {}, kProbeTimeout,
+                              [done = std::move(done)](const absl::Status& status,
+                                                       rpc::Payload) mutable { done(status); });
 }
 
 std::string ControlPlaneGuard::describe_risk(const std::string& host,
@@ -103,6 +101,15 @@ std::string ControlPlaneGuard::describe_risk(const std::string& host,
       describe_deficit("etcd members", liveness.etcd_members, liveness.etcd_members.size() / 2 + 1);
   if (risk.empty()) risk = describe_deficit("placement instances", liveness.placement_instances, 1);
   return risk.empty() ? liveness.alias_error : risk;
+}
+
+bool ControlPlaneGuard::has_service(const std::string& host) const {
+  const auto is_on_host = [&](const std::string& endpoint) { return find_host(endpoint) == host; };
+  return is_on_host(own_endpoint_) ||
+         std::ranges::any_of(layout_.etcd_members,
+                             [&](const auto& entry) { return is_on_host(entry.first); }) ||
+         std::ranges::any_of(layout_.hosts_by_alias,
+                             [&](const auto& entry) { return entry.second == host; });
 }
 
 std::string ControlPlaneGuard::find_alias_error(const std::string& host,

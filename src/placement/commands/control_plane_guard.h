@@ -32,6 +32,8 @@ class ControlPlaneGuard {
                       Callback<void(const Liveness&)> done);
   // Returns why `host` must stay up if all hosts with a grant go down, or an empty string.
   std::string describe_risk(const std::string& host, const Liveness& liveness) const;
+  // True if this instance, an etcd member or an alias is known to be on the machine of `host`.
+  bool has_service(const std::string& host) const;
 
  private:
   // Returns the host on the machine of `endpoint`, or an empty string.

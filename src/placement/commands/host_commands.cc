@@ -315,8 +315,12 @@ void HostCommands::describe_cluster(const absl::Status& etcd_status,
   }
   const bool uses_samples = draining_hosts.size() > kMaxVisitedDrainCount;
   const auto drains = std::make_shared<google::protobuf::RepeatedPtrField<proto::DrainStatus>>();
-  auto reply = [status, drains, etcd_status, done = std::move(done)]() mutable {
-    for (const proto::DrainStatus& drain : *drains) add_drain(*status, drain);
+  auto reply = [this, status, drains, etcd_status, done = std::move(done)]() mutable {
+    for (const proto::DrainStatus& drain : *drains) {
+      add_drain(*status, drain,
+                drain.is_complete() && !control_plane_.has_service(drain.host()) &&
+                    !has_attached_snapshot(context_, drain.host()));
+    }
     // Without etcd, another leader may have ended a grant or a drain.
     if (!etcd_status.ok()) {
       for (auto& host : *status->mutable_hosts()) host.clear_is_safe_to_reboot();

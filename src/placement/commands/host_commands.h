@@ -3,6 +3,7 @@
 #include <string>
 
 #include "placement/commands/command_limits.h"
+#include "placement/commands/control_plane_guard.h"
 #include "placement/commands/volume_ranking.h"
 #include "placement/control/context.h"
 #include "placement/control/maintenance_registry.h"
@@ -17,10 +18,12 @@ namespace remora::placement {
 // The commands that drain, remove and describe hosts. `done` may run inside the call.
 class HostCommands {
  public:
-  HostCommands(Context context, Reconciler& reconciler, MaintenanceRegistry& maintenance)
+  HostCommands(Context context, Reconciler& reconciler, MaintenanceRegistry& maintenance,
+               const ControlPlaneGuard& control_plane)
       : context_(context),
         reconciler_(reconciler),
         maintenance_(maintenance),
+        control_plane_(control_plane),
         progress_(context, reconciler),
         etcd_probe_(context.loop, context.store) {}
 
@@ -86,6 +89,7 @@ class HostCommands {
   Context context_;
   Reconciler& reconciler_;
   MaintenanceRegistry& maintenance_;
+  const ControlPlaneGuard& control_plane_;
   ProgressTracker progress_;
   EtcdProbe etcd_probe_;
   Lifetime lifetime_;

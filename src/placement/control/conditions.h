@@ -36,20 +36,17 @@ inline constexpr ConditionType kVolumeInMaintenance{"volume_in_maintenance", pro
 inline constexpr ConditionType kHostInMaintenance{"host_in_maintenance", proto::SEVERITY_INFO};
 inline constexpr ConditionType kCopyingPaused{"copying_paused", proto::SEVERITY_INFO};
 inline constexpr ConditionType kDrainStuck{"drain_stuck", proto::SEVERITY_INFO};
+inline constexpr ConditionType kDomainGroupUnused{"domain_group_unused", proto::SEVERITY_INFO};
 inline constexpr ConditionType kCoreWait{"core_wait", proto::SEVERITY_INFO};
 
 // By descending severity.
-inline constexpr std::array kConditionTypes{&kEtcdUnavailable,    &kVolumeOwnerDown,
-                                            &kVolumeStalled,      &kVolumeCopiesCritical,
-                                            &kRequestsBlocked,    &kWritesLost,
-                                            &kStoreNearlyFull,    &kVolumeDegraded,
-                                            &kVolumeStateUnknown, &kVolumeDomainShared,
-                                            &kHostDown,           &kHostWithoutEtcd,
-                                            &kMaintenanceUnsafe,  &kStoreFailed,
-                                            &kStoreUnresponsive,  &kStoreSpaceLow,
-                                            &kPlanningPaused,     &kVolumeInMaintenance,
-                                            &kHostInMaintenance,  &kCopyingPaused,
-                                            &kDrainStuck,         &kCoreWait};
+inline constexpr std::array kConditionTypes{
+    &kEtcdUnavailable,    &kVolumeOwnerDown,     &kVolumeStalled,     &kVolumeCopiesCritical,
+    &kRequestsBlocked,    &kWritesLost,          &kStoreNearlyFull,   &kVolumeDegraded,
+    &kVolumeStateUnknown, &kVolumeDomainShared,  &kHostDown,          &kHostWithoutEtcd,
+    &kMaintenanceUnsafe,  &kStoreFailed,         &kStoreUnresponsive, &kStoreSpaceLow,
+    &kPlanningPaused,     &kVolumeInMaintenance, &kHostInMaintenance, &kCopyingPaused,
+    &kDrainStuck,         &kDomainGroupUnused,   &kCoreWait};
 
 // The caller sets the subject.
 proto::Condition make_condition(const ConditionType& type, std::string message);

@@ -68,7 +68,8 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
     }
     if (member.role() == proto::ROLE_INCOMING && !has_complete_member) {
       const uint64_t filled_bytes = host.get_replica(id).filled_bytes;
-      if (!observation.progress_time || filled_bytes - observation.filled_bytes >= kMinProgressBytes) {
+      if (!observation.progress_time ||
+          filled_bytes - observation.filled_bytes >= kMinProgressBytes) {
         observation.progress_time = now;
         observation.filled_bytes = filled_bytes;
       }
@@ -98,7 +99,8 @@ MemberTracker::Result MemberTracker::update(const proto::VolumeRecord& record,
     }
   }
   // A fill's progress causes no update.
-  if (!result.history.stuck_members.empty() || !result.history.sourceless_members.empty()) has_passed(now + kConnectTimeout);
+  if (!result.history.stuck_members.empty() || !result.history.sourceless_members.empty())
+    has_passed(now + kConnectTimeout);
   return result;
 }
 

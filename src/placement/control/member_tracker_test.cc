@@ -49,6 +49,21 @@ TEST_F(MemberTrackerTest, IncomingMemberIsUnwritableOnceItsCopyWasBlockedForTheD
   EXPECT_THAT(update(11s, true).history.unwritable_members, ElementsAre(ReplicaId(1)));
 }
 
+TEST_F(MemberTrackerTest, CopyWithoutACompleteSourceIsSourcelessOnceItStopsAdvancing) {
+  record.mutable_members(0)->set_host("A");
+  record.mutable_members(0)->set_role(proto::ROLE_INCOMING);
+  const auto list_sourceless = [this](Duration time, uint64_t filled_bytes) {
+    hosts.update_host("A", [&](HostView& host) {
+      host.replicas = {{.id = ReplicaId(1), .filled_bytes = filled_bytes}};
+    });
+    return update(time, true).history.sourceless_members;
+  };
+  EXPECT_THAT(list_sourceless(0s, 0), IsEmpty());
+  EXPECT_THAT(list_sourceless(15s, kGiB), IsEmpty());
+  EXPECT_THAT(list_sourceless(30s, kGiB + kMiB), ElementsAre(ReplicaId(1)));
+  EXPECT_THAT(list_sourceless(32s, 2 * kGiB), IsEmpty());
+}
+
 TEST_F(MemberTrackerTest, DelayStartsWhenTheMaintenanceEnds) {
   const auto set_maintenance = [this](proto::MaintenanceState state) {
     hosts.update_host("A", [&](HostView& host) { host.maintenance = state; });

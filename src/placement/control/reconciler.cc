@@ -244,9 +244,9 @@ void Reconciler::admit_copies() {
   std::map<std::tuple<proto::CopyPurpose, uint64_t, TargetClass>, TargetSpace> target_spaces;
   const auto is_deferred = [&](const Copy& copy) {
     if (copy.target != nullptr) return false;
-    const auto [space, is_new] = target_spaces.try_emplace({copy.purpose, copy.max_store_percent, copy.target_class});
-    if (is_new)
-      space->second = admission_.measure_target_space(copy);
+    const auto [space, is_new] =
+        target_spaces.try_emplace({copy.purpose, copy.max_store_percent, copy.target_class});
+    if (is_new) space->second = admission_.measure_target_space(copy);
     return space->second.defers_copy(copy.reservation.total_bytes);
   };
   for (int check_count = 0; check_count < kMaxAdmissionChecksPerBatch &&

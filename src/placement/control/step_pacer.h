@@ -24,7 +24,8 @@ class StepPacer {
   // A longer step waits for a silent host or an overloaded etcd. It no longer occupies a slot.
   static constexpr Duration kSlotTimeout = 250ms;
 
-  // The slots are reduced once this share of the recent steps has timed out. One slow host causes less.
+  // The slots are reduced once this share of the recent steps has timed out. One slow host causes
+  // less.
   static constexpr double kMaxTimeoutShare = 0.25;
 
   // No slot is free for `step_interval` after a step's start.
@@ -40,7 +41,8 @@ class StepPacer {
   void reduce_slots();
 
   // Returns true if a slot is free. Otherwise queues `volume`, unless it is queued already.
-  // The start of a copy is `is_first`: its target is idle meanwhile, and admission bounds their number.
+  // The start of a copy is `is_first`: its target is idle meanwhile, and admission bounds their
+  // number.
   bool request_slot(VolumeId volume, bool is_first = false);
   // Returns the next volume of the queue, if a slot is free.
   std::optional<VolumeId> take_next_volume();

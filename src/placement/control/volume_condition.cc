@@ -11,7 +11,7 @@ namespace {
 // A detach records that a member is incomplete, but not which one.
 bool has_unidentified_incomplete_copy(const VolumeLayout& layout) {
   const proto::VolumeRecord& record = layout.get_record();
-  return record.needs_repair() &&
+  return may_have_incomplete_copy(record) &&
          std::ranges::all_of(layout.get_members(), [](const MemberView& member) {
            return member.is_spare() || member.is_online_full();
          });
@@ -75,11 +75,27 @@ bool is_replica_suspect(Context context, const proto::VolumeRecord& record,
           context.hosts.get_host(member.host()).is_replica_missing(member));
 }
 
+bool may_have_incomplete_copy(const proto::VolumeRecord& record) {
+  return record.needs_repair() && record.complete_copies_epoch() != record.epoch();
+}
+
+bool permits_takeover(const VolumeLayout& layout, const HostView* stopped_host) {
+  const auto stays_online = [&](const proto::Member& entry) {
+    const MemberView& member = layout.get_member(ReplicaId(entry.replica_id()));
+    return member.is_reachable && member.host != stopped_host && !member.host->has_grant();
+  };
+  if (layout.get_record().witness_quorum() != 0)
+    return is_record_proven(layout.get_record(), stays_online);
+  proto::VolumeRecord claimed = layout.get_record();
+  initialize_witnesses(claimed);
+  return is_record_proven(claimed, stays_online);
+}
+
 bool accepts_writes(const VolumeLayout& layout, const MemberView& member) {
   if (!member.is_reachable) return false;
   const StoreView& store = *member.host->find_store(*member.entry);
   if (layout.get_record().has_attachment())
-    return member.is_accepting && !store.is_file_system_full;
+    return member.is_accepting && member.is_counted() && !store.is_file_system_full;
   // A spare refuses writes from this level on, and a copy is within 1/32 of that.
   return !store.is_copy_blocked;
 }
@@ -140,7 +156,7 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
   };
   const int lost_copy_count = layout.count_hosts(
       [&](const MemberView& member) { return is_current(member) && !stays_online(member); });
-  const int remaining_member_count = layout.count_hosts(stays_online);
+  const HostList remaining_hosts = layout.collect_hosts(stays_online);
 
   const auto select_type = [&]() -> const ConditionType* {
     if (record.has_missing_proof()) return &kVolumeStalled;
@@ -166,7 +182,9 @@ VolumeCondition assess_volume(Context context, const VolumeLayout& layout) {
               [&](const MemberView& member) { return member.is_local && is_current(member); }),
           .has_guest = has_guest(record),
           .tolerates_grants = online_count - lost_copy_count >= kCopyCount - 1 &&
-                              remaining_member_count >= kCopyCount};
+                              std::ssize(remaining_hosts) >= kCopyCount &&
+                              layout.spans_domains(remaining_hosts) &&
+                              permits_takeover(layout, nullptr)};
 }
 
 std::string describe_down_owner(const std::string& host) {

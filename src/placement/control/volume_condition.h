@@ -39,6 +39,13 @@ std::string describe_down_owner(const std::string& host);
 std::string add_down_owner(Context context, const proto::VolumeRecord& record,
                            const std::string& wait_reason);
 
+// For a detached volume: true unless its last detach found every copy complete.
+bool may_have_incomplete_copy(const proto::VolumeRecord& record);
+
+// True if enough witnesses for a takeover remain without `stopped_host`, which may be null, and the
+// hosts with a grant.
+bool permits_takeover(const VolumeLayout& layout, const HostView* stopped_host);
+
 // True if `member` is reachable, and the owner can write to it. In a detached volume, its store
 // must have space.
 bool accepts_writes(const VolumeLayout& layout, const MemberView& member);

@@ -229,7 +229,9 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
     requested_copy_ = std::exchange(plan.copy, std::nullopt);
     if (plan.starts_copy()) requested_copy_->target = plan.additions.front().host;
   }
-  const auto has_slot = [&] { return plan.is_urgent || pacer_.request_slot(id_, /*is_first=*/plan.is_copy_admitted); };
+  const auto has_slot = [&] {
+    return plan.is_urgent || pacer_.request_slot(id_, /*is_first=*/plan.is_copy_admitted);
+  };
   if (!record.has_attachment()) {
     if (may_change_attachment && !needs_internal_attachment(record, plan)) {
       if (!record.needs_repair()) internal_owner_ = {};
@@ -344,7 +346,8 @@ void VolumeController::prepare_event(const VolumeLayout& layout, const Plan& pla
 void VolumeController::record_applied_step(const VersionedVolume& volume) {
   if (!pending_event_) return;
   const bool has_copy = std::ranges::any_of(volume.record.members(), [this](const auto& member) {
-    return StoreId(member.store_id()) == pending_event_->store && member.role() != proto::ROLE_SPARE;
+    return StoreId(member.store_id()) == pending_event_->store &&
+           member.role() != proto::ROLE_SPARE;
   });
   if (has_copy == pending_event_->adds_copy) {
     context_.events.record_event(std::exchange(pending_event_, std::nullopt)->event);

@@ -48,7 +48,9 @@ void add_store_conditions(const HostView& host, const proto::StoreReport& store,
                        store.live_bytes() / percent_bytes,
                        host.get_allocation(StoreId(store.id())).provisioned_bytes / percent_bytes,
                        store.available_bytes() / kMiB,
-                       store.is_limited_by_map() ? ", because its block map lacks space: free some in the file system of its data directory" : "");
+                       store.is_limited_by_map() ? ", because its block map lacks space: free some "
+                                                   "in the file system of its data directory"
+                                                 : "");
   };
   if (!store.failure().empty()) {
     add_store_condition(kStoreFailed, store.failure());
@@ -69,7 +71,7 @@ void add_store_conditions(const HostView& host, const proto::StoreReport& store,
 bool check_grant(Context context, const Reconciler& reconciler, const HostView& host,
                  proto::ClusterStatus& status) {
   add_condition(status, kHostInMaintenance, "it has permission to go down").set_host(host.name);
-  bool has_local_guest = false;
+  bool has_local_guest = has_attached_snapshot(context, host.name);
   for (const auto& [volume, record] : context.catalog.get_volumes_on(host.name)) {
     has_local_guest |= !describe_guest_on_host(context.catalog, *record, host.name).empty();
     const VolumeCondition* condition = reconciler.find_condition(volume);
@@ -126,6 +128,17 @@ void add_host(Context context, const Reconciler& reconciler, const HostView& hos
                               "`remora volume salvage {0} --lost-writes`",
                               volume->record.name()))
         .set_host(host.name);
+  }
+}
+
+void add_unused_domain_groups(Context context, proto::ClusterStatus& status) {
+  DomainGroups unused_groups = context.monitor.get_domain_groups();
+  for (const proto::ClusterStatus::Host& host : status.hosts()) unused_groups.erase(host.domain());
+  for (const auto& [domain, group] : unused_groups) {
+    add_condition(
+        status, kDomainGroupUnused,
+        fmt::format("the domain_groups entry '{}={}' has no effect: no host is in the domain '{}'",
+                    domain, group, domain));
   }
 }
 
@@ -187,6 +200,7 @@ proto::ClusterStatus summarize_cluster(Context context, const Reconciler& reconc
                       failure)
         .set_host(name);
   }
+  add_unused_domain_groups(context, status);
   std::array<size_t, proto::Severity_ARRAYSIZE> volume_counts{};
   for (const ConditionType* type : kConditionTypes) {
     add_volumes(context, reconciler, *type, status);
@@ -202,9 +216,13 @@ proto::ClusterStatus summarize_cluster(Context context, const Reconciler& reconc
   return status;
 }
 
-void add_drain(proto::ClusterStatus& status, const proto::DrainStatus& drain) {
+bool has_attached_snapshot(Context context, const std::string& host) {
+  return !context.catalog.get_volumes_with_snapshot_on(host).empty();
+}
+
+void add_drain(proto::ClusterStatus& status, const proto::DrainStatus& drain, bool permits_reboot) {
   *status.add_drains() = drain;
-  if (drain.is_complete()) {
+  if (permits_reboot) {
     std::ranges::find(*status.mutable_hosts(), drain.host(), &proto::ClusterStatus::Host::name)
         ->set_is_safe_to_reboot(true);
   }

@@ -10,7 +10,9 @@ namespace remora::placement {
 proto::ClusterStatus summarize_cluster(Context context, const Reconciler& reconciler,
                                        const absl::Status& etcd_status);
 
-// Appends `drain`, with its condition and its effect on the host's entry.
-void add_drain(proto::ClusterStatus& status, const proto::DrainStatus& drain);
+bool has_attached_snapshot(Context context, const std::string& host);
+
+// Appends `drain` with its condition. `permits_reboot` marks the host as safe without a grant.
+void add_drain(proto::ClusterStatus& status, const proto::DrainStatus& drain, bool permits_reboot);
 
 }  // namespace remora::placement

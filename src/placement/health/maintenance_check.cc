@@ -16,6 +16,7 @@ std::string describe_outage(const VolumeLayout& layout, const MemberView& member
   if (!member.is_reachable || !layout.get_record().has_attachment())
     return member.describe_outage(layout.get_record());
   if (member.host->find_store(*member.entry)->is_file_system_full) return "is full";
+  if (!member.is_counted()) return "does not count until the owner has recorded that in etcd";
   return "is not known to accept the owner's writes";
 }
 
@@ -23,10 +24,11 @@ std::string describe_outage(const VolumeLayout& layout, const MemberView& member
 // which the owner's last report predates the restart.
 bool is_current_copy(Context context, const proto::VolumeRecord& record, const MemberView& member) {
   if (!member.is_online_full() || is_replica_suspect(context, record, *member.entry)) return false;
-  if (!record.has_attachment()) return !record.needs_repair();
+  if (!record.has_attachment()) return !may_have_incomplete_copy(record);
   const auto* report = context.find_owner_report(record);
   const auto* state = find_member_state(report, *member.entry);
-  return state != nullptr && state->is_complete() && report->epoch() == record.epoch();
+  return state != nullptr && state->is_complete() && member.is_counted() &&
+         report->epoch() == record.epoch();
 }
 
 std::string describe_downtime_risk(Context context, const proto::VolumeRecord& record,
@@ -71,6 +73,8 @@ std::string describe_downtime_risk(Context context, const proto::VolumeRecord& r
   };
   if (!layout.spans_domains(layout.collect_hosts(stays_online)))
     return "the online members would be in one domain or zone, and writes need two" + details;
+  if (!permits_takeover(layout, &host))
+    return "too many members would be offline to attach or recover the volume" + details;
   // An owner removes any member while three other copies are complete. If at most one of those has
   // a grant, two stay online even after a removal that was requested before this check.
   if (has_granted_copy && !own_member->is_spare()) {
@@ -101,6 +105,20 @@ void add_unlisted_volumes(Context context, const HostView& host, proto::HostRead
   }
 }
 
+void add_attached_snapshots(Context context, const HostView& host,
+                            proto::HostReadiness& readiness) {
+  for (const auto& [volume, record] : context.catalog.get_volumes_with_snapshot_on(host.name)) {
+    for (const proto::Snapshot& snapshot : record->snapshots()) {
+      if (std::ranges::count(snapshot.attached_hosts(), host.name) == 0) continue;
+      add_blocking_volume(readiness, record->name(),
+                          fmt::format("its snapshot is attached to this host; run `remora snapshot "
+                                      "detach {}@{} --host {}`",
+                                      record->name(), snapshot.name(), host.name));
+      readiness.set_is_ready(false);
+    }
+  }
+}
+
 }  // namespace
 
 proto::HostReadiness check_downtime(Context context, const HostView& host,
@@ -119,6 +137,7 @@ proto::HostReadiness check_downtime(Context context, const HostView& host,
   if (allows_attached_volumes) return readiness;
   add_arriving_volumes(context, host, readiness);
   add_unlisted_volumes(context, host, readiness);
+  add_attached_snapshots(context, host, readiness);
   return readiness;
 }
 

@@ -10,6 +10,7 @@
 #include "placement/health/chunk_map.h"
 #include "placement/planning/planner.h"
 #include "proto/conversions.h"
+#include "replication/record/witnesses.h"
 #include "store/contract/copy_count.h"
 
 namespace remora::placement {
@@ -166,7 +167,7 @@ proto::SnapshotStatus describe_snapshot(const proto::VolumeRecord& record,
 }
 
 Sequence find_commit_point(const proto::VolumeRecord& record, const Inspections& inspections) {
-  uint64_t commit_point = record.last_end();
+  uint64_t commit_point = std::max(record.last_end(), record.committed_sequence());
   for (const auto& [replica, inspection] : inspections) {
     commit_point = std::max(commit_point, inspection.report().commit_point());
   }
@@ -193,9 +194,13 @@ absl::StatusOr<proto::VolumeStatus> compute_volume_status(const proto::VolumeRec
   const ChunkSet allocated_chunks = convert_to_intervals(data_chunks);
   proto::VolumeStatus status = describe_record(record);
   add_snapshots(record, inspections, status);
-  // Three silent members may hold committed writes that no answer mentions.
-  const bool is_end_known = is_snapshot || record.opened_epoch() == 0 ||
-                            record.members_size() - std::ssize(holdings) < kCopyCount;
+  // As in a takeover: three silent hosts may hold committed writes that no answer mentions, but the
+  // record shows those to which an excluded member has contributed.
+  const int silent_host_count = count_member_hosts(record, [&](const proto::Member& member) {
+    return !member.is_excluded() && !inspections.contains(ReplicaId(member.replica_id()));
+  });
+  const bool is_end_known =
+      is_snapshot || record.opened_epoch() == 0 || silent_host_count < kCopyCount;
   if (is_end_known) {
     status.set_min_durable_copies(
         count_durable_copies(holdings, get_chunk_count(record.size_bytes()), commit_point));

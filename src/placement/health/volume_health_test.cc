@@ -84,6 +84,19 @@ TEST_F(VolumeHealthTest, EmptyMemberIsNoCopyWhileThreeOthersAreSilent) {
   EXPECT_THAT(compute_status().wait_reason(), testing::HasSubstr("three members"));
 }
 
+TEST_F(VolumeHealthTest, ExcludedMembersHideNoWrite) {
+  record.set_opened_epoch(1);
+  for (uint64_t id = 5; id <= 7; ++id) {
+    proto::Member& member = *record.add_members();
+    member.set_replica_id(id);
+    member.set_host(fmt::format("host{}", id));
+    member.set_is_excluded(true);
+  }
+  EXPECT_EQ(count_copies(), 3);
+  record.set_committed_sequence(101);
+  EXPECT_EQ(count_copies(), 0);
+}
+
 TEST_F(VolumeHealthTest, UnreachableMemberHoldsNothing) {
   inspections.erase(ReplicaId(1));
   EXPECT_EQ(count_copies(), 2);

@@ -87,6 +87,8 @@ class HostMonitor {
   }
   const RestartTracker& get_restarts() const { return restarts_; }
 
+  const DomainGroups& get_domain_groups() const { return domain_groups_; }
+
  private:
   struct Host {
     explicit Host(EventLoop& loop) : poll_timer(loop) {}

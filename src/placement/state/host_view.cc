@@ -98,6 +98,9 @@ void HostView::apply_record(const proto::HostRecord& record, const DomainGroups&
   for (const uint64_t id : record.store_ids()) {
     const auto found = std::ranges::find(previous, StoreId(id), &StoreView::id);
     stores.push_back(found == previous.end() ? StoreView{.id = StoreId(id)} : *found);
+    const int index = static_cast<int>(stores.size()) - 1;
+    if (stores.back().capacity_bytes == 0 && index < record.store_capacity_bytes_size())
+      stores.back().capacity_bytes = record.store_capacity_bytes(index);
   }
 }
 
@@ -163,8 +166,9 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
 }
 
 std::vector<uint64_t> HostView::encode_planning_state() const {
-  std::vector<uint64_t> state{boot_count,  is_up,       is_awaiting_poll, is_absent,
-                              is_draining, is_retiring, is_declared_lost, has_space(), slowness.has_value()};
+  std::vector<uint64_t> state{boot_count,       is_up,       is_awaiting_poll,
+                              is_absent,        is_draining, is_retiring,
+                              is_declared_lost, has_space(), slowness.has_value()};
   for (const StoreView& store : stores) {
     state.insert(state.end(), {store.id.value(), store.is_failed, store.missing_since.has_value(),
                                store.is_absent, store.is_copy_blocked, store.is_nearly_full,

@@ -1,5 +1,6 @@
 #include "placement/state/overcommit_limit.h"
 
+#include <limits>
 #include <numeric>
 
 #include "metadata/snapshots.h"
@@ -43,7 +44,10 @@ OvercommitLimit::Capacity OvercommitLimit::compute_capacity() const {
 
 double OvercommitLimit::compute_ratio() const {
   const auto capacity_bytes = static_cast<double>(compute_capacity().total_bytes);
-  return capacity_bytes == 0 ? 0 : catalog_.get_reserved_bytes() / capacity_bytes;
+  const double reserved_bytes = catalog_.get_reserved_bytes();
+  if (reserved_bytes == 0) return 0;
+  return capacity_bytes == 0 ? std::numeric_limits<double>::infinity()
+                             : reserved_bytes / capacity_bytes;
 }
 
 uint64_t OvercommitLimit::get_recorded_bytes(VolumeId volume) const {

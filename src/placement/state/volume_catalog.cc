@@ -161,6 +161,10 @@ void VolumeCatalog::add_to_indexes(const VersionedVolume& volume) {
   if (volume.record.has_predecessor()) {
     volumes_by_source_[volume.record.predecessor().attachment().host()][id] = &volume.record;
   }
+  for (const proto::Snapshot& snapshot : volume.record.snapshots()) {
+    for (const std::string& host : snapshot.attached_hosts())
+      volumes_by_snapshot_host_[host][id] = &volume.record;
+  }
   dependents_.add_volume(volume.record);
   snapshot_count_ += volume.record.snapshots_size();
   if (const auto* parent = metadata::find_required_parent(volume.record)) {
@@ -191,6 +195,10 @@ void VolumeCatalog::remove_from_indexes(const proto::VolumeRecord& record) {
     if (vm->second.empty()) volumes_by_vm_.erase(vm);
   }
   volumes_by_source_[record.predecessor().attachment().host()].erase(id);
+  for (const proto::Snapshot& snapshot : record.snapshots()) {
+    for (const std::string& host : snapshot.attached_hosts())
+      volumes_by_snapshot_host_[host].erase(id);
+  }
   hosts_.count_members(record, -1);
   clones_.count_volume(record, -1);
 }

@@ -32,7 +32,7 @@ class VolumeCatalog {
   bool is_loaded() const { return records_.is_loaded(); }
   Revision get_watched_revision() const { return records_.get_watched_revision(); }
 
-  // These six use only the cache. Results are valid until control returns to the event loop.
+  // These seven use only the cache. Results are valid until control returns to the event loop.
   const VersionedVolume* find_volume(VolumeId volume) const;
   const VersionedVolume* find_volume(const std::string& name) const;
   const std::map<std::string, VolumeId>& get_volumes_by_name() const { return volume_by_name_; }
@@ -41,6 +41,10 @@ class VolumeCatalog {
   // Returns the volumes whose predecessor is on `host`.
   const VolumeIndex& get_volumes_migrated_from(const std::string& host) {
     return volumes_by_source_[host];
+  }
+  // Returns the volumes with a snapshot that is attached to `host`.
+  const VolumeIndex& get_volumes_with_snapshot_on(const std::string& host) {
+    return volumes_by_snapshot_host_[host];
   }
   // Returns the hosts that hold a copy of another volume of the same VM.
   std::set<std::string> list_sibling_hosts(const proto::VolumeRecord& record) const;
@@ -86,10 +90,11 @@ class VolumeCatalog {
   HostTable& hosts_;
   Callback<void(VolumeId)> on_change_;
   std::map<std::string, VolumeId> volume_by_name_;
-  // These four are never iterated.
+  // These five are never iterated.
   absl::flat_hash_map<VolumeId, const VersionedVolume*> volume_by_id_;
   absl::node_hash_map<std::string, VolumeIndex> volumes_by_host_;
   absl::node_hash_map<std::string, VolumeIndex> volumes_by_source_;
+  absl::node_hash_map<std::string, VolumeIndex> volumes_by_snapshot_host_;
   absl::flat_hash_map<std::string, VolumeIndex> volumes_by_vm_;  // By the attachment's UUID.
   std::map<VolumeId, DirectDestination> direct_destinations_;    // Until a later epoch is recorded.
   std::map<uint64_t, int> clone_counts_;                         // By snapshot id.

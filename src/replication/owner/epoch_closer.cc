@@ -398,16 +398,22 @@ void EpochCloser::finish_handover(Instant deadline) {
 }
 
 void EpochCloser::finish_detach(Instant deadline) {
-  const bool needs_repair =
-      !heartbeats_.is_converged() || heartbeats_.get_complete_through() < release_->sequence ||
-      links_.select([](const MemberLink& link) { return !link.is_streaming(); }) != 0;
+  const bool are_copies_complete = heartbeats_.is_converged() &&
+                                   heartbeats_.get_complete_through() >= release_->sequence &&
+                                   links_.select([](const MemberLink& link) {
+                                     return link.is_full() && !link.is_streaming();
+                                   }) == 0;
+  const bool needs_repair = !are_copies_complete || links_.select([](const MemberLink& link) {
+    return !link.is_streaming();
+  }) != 0;
   if (needs_repair && loop_.get_time() < deadline) {
     heartbeats_.start_round();
     return timer_.start(kDetachPollInterval, [this, deadline] { finish_detach(deadline); });
   }
   writer_.submit_change(
-      [this, needs_repair](proto::VolumeRecord& record) {
+      [this, needs_repair, are_copies_complete](proto::VolumeRecord& record) {
         record_detach(record, release_->sequence, needs_repair);
+        if (needs_repair && are_copies_complete) record.set_complete_copies_epoch(record.epoch());
         return absl::OkStatus();
       },
       [this](const absl::Status& status) {

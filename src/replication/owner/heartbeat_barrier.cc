@@ -24,8 +24,9 @@ void HeartbeatBarrier::notify_waiters() {
       continue;
     }
     // Without a quorum, a later epoch may have acknowledged writes.
-    const bool has_quorum = links_.has_quorum(
-        [&](const MemberLink& link) { return link.session.report_round >= waiter.round; });
+    const bool has_quorum = links_.has_quorum([&](const MemberLink& link) {
+      return link.session.report_round >= waiter.round && link.member.host() != waiter.ignored_host;
+    });
     waiter.done(has_quorum
                     ? absl::OkStatus()
                     : absl::FailedPreconditionError("fewer than three hosts answered a heartbeat"));

@@ -22,8 +22,9 @@ MemberMask MemberExclusion::find_excludable_members() const {
   });
   // While writes wait for a member, its return should not depend on etcd. But if they wait only for
   // a second domain, three failed hosts would block the takeover that can replace them.
-  const bool may_exclude = links_.can_commit(streaming) || (links_.has_quorum(streaming) &&
-                                                            links_.count_hosts(failed) >= kCopyCount);
+  const bool may_exclude =
+      links_.can_commit(streaming) ||
+      (links_.has_quorum(streaming) && links_.count_hosts(failed) >= kCopyCount);
   return failed & links_.select([&](const MemberLink& link) {
     return link.is_reported_lost || (may_exclude && now >= link.failure_time + kExclusionDelay);
   });

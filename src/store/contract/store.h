@@ -230,7 +230,8 @@ struct StoreUsage {
   uint64_t available_bytes = 0;  // The live data that may be added before it is nearly full.
   // The data file or the map cannot grow (ENOSPC). Nothing is available until space is freed.
   bool is_file_system_full = false;
-  // The map's file system is short of space, and `available_bytes` excludes what the map may borrow.
+  // The map's file system is short of space, and `available_bytes` excludes what the map may
+  // borrow.
   bool is_limited_by_map = false;
   // A replica that has been complete mostly lacks overwrites, and its catch-up frees the spares'
   // space. So its fills continue in a nearly full store, until this is false.

@@ -1,0 +1,16 @@
+# W103 to W106: hosts were "safe to reboot" that were not
+
+**Found by** independent model testers of the protocol and of the operator's tools.
+
+| Id | Symptom | Fix | Test |
+|---|---|---|---|
+| W103 | After three grants, a detached volume could not be attached. | Grants and `maintenance_unsafe` call the witnesses' `is_record_proven()` for the hosts that stay up. That includes attached volumes, which may be detached before the reboot. | `GrantLeavesEnoughWitnessesForATakeover` |
+| W104 | A grant counted a member that its owner could not include again without etcd. | An excluded or unannounced member does not count, for `--end --wait` either. The owner's confirmation needs its quorum without the requested host. | `ExcludedMemberDoesNotCount` |
+| W105 | A drained host with etcd was labelled safe while its grant was refused. | A host with a known service of the control plane gets the label only with a grant. | `DrainedHostWithAServiceIsSafeToRebootOnlyWithAGrant` |
+| W106 | A grant ignored a guest that read a snapshot. | The catalog indexes attached snapshots by host. One blocks the grant and the label. | `AttachedSnapshotBlocksTheGrant` |
+
+The simulated owners had never announced their new members, which nothing had read until now. They do.
+
+**Cost.** A third grant among one volume's five witnesses waits. A patch cycle waits for `snapshot detach`.
+
+**Remains.** `status` does not know the standbys' addresses, so it labels a drained host with only a standby unless that has an alias.
