@@ -13,7 +13,8 @@ namespace remora {
 //
 // A slice's *transit time* is its round trip without the time that it spent in the source's store.
 // The excess over the source's lowest one is its *delay*. The first slice after a pause meets no
-// queue of copies, so its delay is jitter, which a lower rate would not remove.
+// queue of copies, so its delay is jitter, which a lower rate would not remove. Nor would it remove
+// a sudden rise from one slice to the next, which is a stall: a queue grows gradually.
 class CongestionController {
  public:
   struct Slice {
@@ -43,16 +44,21 @@ class CongestionController {
     Duration min_transit_time = Duration::max();
     Duration previous_min_transit_time = Duration::max();
     Instant period_end_time = Instant::min();
+    Duration last_transit_time = Duration::max();
     std::optional<DelayedRun> delayed_run;
   };
 
   Duration get_tolerated_delay() const;
   void record_jitter(Duration delay);
+  void record_step(Duration step, Instant now);
   void increase_rate(Duration interval);
 
   CopyRateController& controller_;
   double bytes_per_second_ = 0;
   LatencyReference jitter_;
+  // The decaying maximum of the rises in transit time from one slice to the next.
+  std::chrono::duration<double> max_step_{};
+  Instant step_time_;
   std::map<std::string, Path> paths_;  // By source host.
   uint64_t received_bytes_ = 0;
   Instant last_slice_time_ = Instant::min();

@@ -69,13 +69,23 @@ CopyRateController::CopyRateController(EventLoop& loop, CopyRates rates)
 void CopyRateController::record_latency(Signal& signal, Instant start_time) {
   const Instant now = loop_.get_time();
   advance_window(now);
-  signal.latency.record_latency(now - start_time, is_reference_window(signal), now);
+  const Duration latency = now - start_time;
+  // A request that the pause has not clearly outlasted may have waited behind a backlog of copies.
+  const bool follows_copies = is_copying(now) && now - 2 * latency < pause_.start_time;
+  const bool was_active = signal.latency.is_active(now);
+  signal.latency.record_latency(latency, is_reference_window(signal) && !follows_copies, now);
+  if (!was_active) {
+    window_end_time_ = now;
+    advance_window(now);
+  }
   if (signal.latency.has_standing_queue())
     backoff_end_time_ = now + std::max(kMinBackoffDuration, tolerated_commit_delay_);
 }
 
 void CopyRateController::record_copy(uint64_t size_bytes, bool is_repair) {
   last_copy_time_ = loop_.get_time();
+  if (copy_end_time_ != nullptr && !is_rate_fixed())
+    copy_end_time_->store(last_copy_time_ + kCopyIdleDelay, std::memory_order_relaxed);
   if (is_repair) last_repair_time_ = last_copy_time_;
   unmeasured_bytes_ += size_bytes;
 }
@@ -200,7 +210,7 @@ void CopyRateController::schedule_window(Instant now) {
   bool needs_reference = false;
   for (const Signal& signal : signals_) {
     if (!signal.latency.is_active(now)) continue;
-    latency = std::max(latency, signal.latency.get_reference_p99());
+    latency = std::max({latency, signal.latency.get_reference_p99(), signal.latency.get_mean()});
     needs_reference |= signal.latency.get_reference_p99() == 0s;
   }
   const Duration window_duration = std::clamp(latency / 2, kMinWindowDuration, kMaxWindowDuration);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <optional>
 
 #include "replication/member/latency_signal.h"
@@ -54,6 +55,8 @@ class CopyRateController {
   // Runs for commits of the host's own guests, which also show a busy network.
   void record_guest_commit(Instant issue_time) { record_latency(signals_[kCommits], issue_time); }
   void record_copy(uint64_t size_bytes, bool is_repair);
+  // Lets other threads see until when is_copying() holds. `end_time` outlives this object.
+  void publish_copy_end_time(std::atomic<Instant>& end_time) { copy_end_time_ = &end_time; }
   // A pause outlasts a slice's transit time, so that the network's queues empty.
   void record_transit_time(Duration transit_time);
 
@@ -68,6 +71,7 @@ class CopyRateController {
   // The rate that guests' latency permits outside pauses, and what has set it.
   double get_last_bytes_per_second() const { return get_slowest_signal().bytes_per_second; }
   Bottleneck get_rate_cause() const;
+  double get_achieved_bytes_per_second() const { return achieved_bytes_per_second_; }
   // The rate outside pauses that delivers the guaranteed one, with which a copy ends under any
   // load.
   double get_guaranteed_bytes_per_second(bool is_repair) const;
@@ -105,6 +109,7 @@ class CopyRateController {
   EventLoop& loop_;
   const CopyRates rates_;
   std::optional<uint64_t> limit_;
+  std::atomic<Instant>* copy_end_time_ = nullptr;
   std::array<Signal, kSignalCount> signals_;
   Duration tolerated_commit_delay_{};
   Duration transit_time_{};               // A moving average.

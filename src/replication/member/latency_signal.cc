@@ -23,6 +23,8 @@ constexpr size_t kMinSampleLatencyCount = 12;
 constexpr size_t kMaxSampleLatencyCount = 2000;
 constexpr int kMaxSampleWindowCount = 10;
 
+constexpr Duration kMeanTimeConstant = 500ms;
+
 // A guest with one request in flight is active while it waits, hence the factor.
 constexpr Duration kIdleDelay = 600ms;
 constexpr int kIdleLatencyFactor = 2;
@@ -40,6 +42,11 @@ void LatencyReference::add_sample(Duration sample) {
 
 void LatencySignal::record_latency(Duration latency, bool is_reference, Instant now) {
   idle_time_ = now + kIdleDelay + kIdleLatencyFactor * latency;
+  // Each weighs as much as the time since the previous one.
+  const Duration interval =
+      now - std::max(std::exchange(last_request_time_, now), now - kMeanTimeConstant);
+  mean_ += std::chrono::duration_cast<Duration>(
+      (latency - mean_) * (convert_to_seconds(interval) / convert_to_seconds(kMeanTimeConstant)));
   const bool is_late = latency > late_threshold_;
   // One stall should cause one decrease, so its other requests do not count.
   if (is_reference || now - latency >= last_decrease_time_ ||
@@ -65,8 +72,13 @@ Duration LatencySignal::get_reference_p99() const {
 LatencySignal::WindowResult LatencySignal::finish_window(bool is_reference, Instant now) {
   const int request_count = std::exchange(window_request_count_, 0);
   const int late_count = std::exchange(window_late_count_, 0);
-  if (request_count == 0) return {.log_rate_factor = kEmptyWindowWeight * get_increase()};
+  // Without requests, the last ones decide: a guest that waits in a long queue completes few.
+  if (request_count == 0) {
+    if (consecutive_late_count_ == 0) return {kEmptyWindowWeight * get_increase()};
+    return {consecutive_late_count_ > 1 ? -kEmptyWindowWeight * kMaxDecrease : 0};
+  }
   if (is_reference) {
+    if (sample_latencies_.empty()) return {};
     ++sample_window_count_;
     if (sample_window_count_ < (sample_latencies_.size() < kMinSampleLatencyCount
                                     ? kMaxSampleWindowCount

@@ -44,6 +44,8 @@ class LatencySignal {
   bool has_standing_queue() const;
   // Zero until a request has completed without copies.
   Duration get_reference_p99() const;
+  // A moving average of the latency, with copies or without.
+  Duration get_mean() const { return mean_; }
   size_t get_sample_count() const { return reference_.get_sample_count(); }
   Duration get_late_threshold() const { return late_threshold_; }
   void set_late_threshold(Duration threshold) { late_threshold_ = threshold; }
@@ -57,6 +59,8 @@ class LatencySignal {
   Duration take_sample();
 
   Duration late_threshold_ = Duration::max();
+  Duration mean_{};
+  Instant last_request_time_ = Instant::min();
   Instant idle_time_ = Instant::min();
   Instant last_decrease_time_ = Instant::min();
   int window_request_count_ = 0;
