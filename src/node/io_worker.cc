@@ -20,8 +20,9 @@ constexpr size_t kMaxLatencyBatchSize = 128;
 IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events events)
     : context_(context),
       network_(thread.network),
-      on_commit_latencies_(std::move(events.on_commit_latencies)),
+      events_(std::move(events)),
       latency_timer_(thread.loop),
+      rewrite_throttle_(thread.loop, context.copy_rates),
       key_values_(thread.loop, context.control.loop, context.control.key_values),
       channels_(thread.loop, std::bind_front(&IoWorker::connect_to_host, this)),
       host_{.loop = thread.loop,
@@ -47,9 +48,11 @@ IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events event
                         control.renew_store_label(id, std::move(done));
                       });
                 },
-            .record_commit = std::bind_front(&IoWorker::record_commit, this)},
-      attachments_(host_, context.exporter, std::move(events.on_attachments_loaded)),
+            .record_commit = std::bind_front(&IoWorker::record_commit, this),
+            .pace_rewrite = std::bind_front(&RewriteThrottle::acquire, &rewrite_throttle_)},
+      attachments_(host_, context.exporter, std::move(events_.on_attachments_loaded)),
       commands_(host_, attachments_, volume_server_) {
+  rewrite_throttle_.get_controller().publish_copy_end_time(events_.copy_end_time);
   add_handover_handlers(host_, attachments_, volume_server_);
   add_cut_handlers(host_, attachments_, volume_server_);
   add_rollback_handler(host_, attachments_, volume_server_);
@@ -74,8 +77,9 @@ std::unique_ptr<Stream> IoWorker::connect_to_host(const std::string& name,
 }
 
 void IoWorker::add_store(Store& store, StoreContinuity continuity) {
-  members_.try_emplace(store.get_watermark().store_id, host_, store, context_.copy_rates,
-                       continuity);
+  const auto [members, is_new] = members_.try_emplace(store.get_watermark().store_id, host_, store,
+                                                      context_.copy_rates, continuity);
+  members->second.get_context().copy_rate.publish_copy_end_time(events_.copy_end_time);
 }
 
 void IoWorker::adopt_connection(const rpc::Route& route, std::unique_ptr<Stream> stream) {
@@ -89,16 +93,30 @@ void IoWorker::adopt_connection(const rpc::Route& route, std::unique_ptr<Stream>
 
 void IoWorker::record_commit(Instant issue_time) {
   if (commit_latencies_.size() == kMaxLatencyBatchSize) return;
+  const Instant now = host_.loop.get_time();
   if (commit_latencies_.empty()) {
+    if (now < next_latency_batch_time_) return;
+    // Whether the batch will arrive in the last part of a pause, if one ends in this interval.
+    const bool is_reference =
+        (host_.loop.get_wall_time().time_since_epoch() + kLatencyBatchDuration) %
+            CopyRateController::kPauseInterval >=
+        CopyRateController::kPauseInterval - CopyRateController::kMinReferenceDuration;
+    next_latency_batch_time_ = now + kLatencyBatchDuration;
+    const bool is_for_all_stores = is_reference || now >= next_shared_batch_time_;
+    if (!is_for_all_stores && !events_.is_any_thread_copying(now)) return;
+    if (is_for_all_stores) next_shared_batch_time_ = now + CopyRateController::kPauseInterval;
     commit_latencies_.reserve(kMaxLatencyBatchSize);
-    latency_timer_.start(kLatencyBatchDuration,
-                         [this] { on_commit_latencies_(std::exchange(commit_latencies_, {})); });
+    latency_timer_.start(kLatencyBatchDuration, [this, is_for_all_stores] {
+      events_.on_commit_latencies(std::exchange(commit_latencies_, {}), is_for_all_stores);
+    });
   }
-  commit_latencies_.push_back(host_.loop.get_time() - issue_time);
+  commit_latencies_.push_back(now - issue_time);
 }
 
 void IoWorker::record_commit_latencies(std::span<const Duration> latencies) {
   const Instant now = host_.loop.get_time();
+  for (const Duration latency : latencies)
+    rewrite_throttle_.get_controller().record_guest_commit(now - latency);
   for (auto& [id, members] : members_) {
     for (const Duration latency : latencies)
       members.get_context().copy_rate.record_guest_commit(now - latency);
@@ -106,6 +124,9 @@ void IoWorker::record_commit_latencies(std::span<const Duration> latencies) {
 }
 
 int IoWorker::limit_copies(const proto::StoreCopyLimits& limits) {
+  rewrite_throttle_.get_controller().set_limit(limits.has_idle_bytes_per_second()
+                                                   ? std::optional(limits.idle_bytes_per_second())
+                                                   : std::nullopt);
   int receiving_count = 0;
   for (auto& [id, members] : members_) {
     MemberContext& context = members.get_context();

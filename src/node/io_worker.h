@@ -3,6 +3,7 @@
 #include "metadata/cross_thread_store.h"
 #include "metadata/generation_guard.h"
 #include "node/bulk_relay.h"
+#include "node/rewrite_throttle.h"
 #include "node/volume_commands.h"
 #include "proto/copy_limits.pb.h"
 #include "replication/member/member_service.h"
@@ -26,8 +27,12 @@ class IoWorker {
  public:
   struct Events {
     Callback<void()> on_attachments_loaded;
-    // Some of the commit latencies of this thread's guests, for the copy rate of every store.
-    Callback<void(std::vector<Duration>)> on_commit_latencies;
+    // Some of the commit latencies of this thread's guests, for the copy rates. A store that is not
+    // copying gets only those that it needs for its reference, and to know that there are guests.
+    Callback<void(std::vector<Duration>, bool is_for_all_stores)> on_commit_latencies;
+    Callback<bool(Instant now)> is_any_thread_copying;
+    // This thread copies until then.
+    std::atomic<Instant>& copy_end_time;
   };
 
   IoWorker(const WorkerContext& context, NodeThread thread, Events events);
@@ -62,9 +67,12 @@ class IoWorker {
 
   const WorkerContext context_;
   Network& network_;
-  Callback<void(std::vector<Duration>)> on_commit_latencies_;
+  Events events_;
   std::vector<Duration> commit_latencies_;
+  Instant next_latency_batch_time_ = Instant::min();
+  Instant next_shared_batch_time_ = Instant::min();  // The next one for all stores is due then.
   Timer latency_timer_;
+  RewriteThrottle rewrite_throttle_;
   metadata::CrossThreadStore key_values_;
   rpc::HostChannels channels_;
   HostContext host_;

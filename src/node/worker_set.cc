@@ -12,12 +12,16 @@ WorkerSet::WorkerSet(const WorkerContext& context, const NodeThreads& node_threa
       first_volume_index_(node_threads.io.size()) {
   std::vector<NodeThread> threads = node_threads.io;
   for (const NodeThread& thread : node_threads.volumes) threads.push_back(thread);
-  for (const NodeThread& thread : threads) workers_.push_back({thread.loop});
+  for (const NodeThread& thread : threads) workers_.emplace_back(thread.loop);
   const auto start_worker = [&](const NodeThread& thread, const auto& finish) {
-    IoWorker::Events events{bind_to_loop(loop_, finish),
-                            std::bind_front(&WorkerSet::share_commit_latencies, this)};
-    thread.loop.post([&worker = workers_[&thread - threads.data()], context, thread,
-                      events = std::move(events)]() mutable {
+    Worker& worker = workers_[&thread - threads.data()];
+    IoWorker::Events events{
+        bind_to_loop(loop_, finish),
+        [this, &loop = thread.loop](const auto& latencies, bool is_for_all_stores) {
+          share_commit_latencies(latencies, is_for_all_stores, loop.get_time());
+        },
+        std::bind_front(&WorkerSet::is_any_thread_copying, this), worker.copy_end_time};
+    thread.loop.post([&worker, context, thread, events = std::move(events)]() mutable {
       worker.state = std::make_unique<IoWorker>(context, thread, std::move(events));
     });
   };
@@ -129,9 +133,17 @@ void WorkerSet::handle_attachment_update(const WatchUpdate& update) {
   }
 }
 
-// Runs on any I/O thread.
-void WorkerSet::share_commit_latencies(const std::vector<Duration>& latencies) {
-  for (size_t index = 0; index < store_worker_count_; ++index) {
+// These two run on any I/O thread.
+bool WorkerSet::is_any_thread_copying(Instant now) const {
+  return std::ranges::any_of(
+      workers_, [&](const Worker& worker) { return now <= worker.copy_end_time.load(); });
+}
+
+void WorkerSet::share_commit_latencies(const std::vector<Duration>& latencies,
+                                       bool is_for_all_stores, Instant now) {
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    const bool is_copying = now <= workers_[index].copy_end_time.load();
+    if (!is_copying && (!is_for_all_stores || index >= store_worker_count_)) continue;
     post_task(index, [latencies](IoWorker& worker) { worker.record_commit_latencies(latencies); });
   }
 }

@@ -53,6 +53,7 @@ class WorkerSet {
     std::unique_ptr<IoWorker> state{};  // Only `loop` may use it.
     size_t volume_count = 0;
     bool is_overdue = false;
+    std::atomic<Instant> copy_end_time{Instant::min()};  // See IoWorker::Events.
   };
   struct Assignment {
     size_t index = 0;
@@ -60,7 +61,9 @@ class WorkerSet {
   };
 
   void handle_attachment_update(const WatchUpdate& update);
-  void share_commit_latencies(const std::vector<Duration>& latencies);
+  bool is_any_thread_copying(Instant now) const;
+  void share_commit_latencies(const std::vector<Duration>& latencies, bool is_for_all_stores,
+                              Instant now);
 
   EventLoop& loop_;
   std::deque<Worker> workers_;

@@ -47,14 +47,25 @@ void Flattener::start_copies() {
         std::min({end, begin + max_block_count_, get_first_block(get_chunk(begin) + 1)});
     listed_blocks_.remove(begin, copy_end);
     ++pending_count_;
-    writes_.copy_blocks({begin, copy_end}, lifetime_.guard([this](IoError error) {
-      --pending_count_;
-      has_failed_copy_ |= error == IoError::kDamaged;
-      timer_.start(Duration::zero(), [this] { start_copies(); });
-    }));
+    const BlockSet::Interval blocks{begin, copy_end};
+    owner_.get_host().pace_rewrite(
+        {VolumeId(owner_.get_record().id()), (copy_end - begin) * kBlockBytes},
+        lifetime_.guard([this, blocks](Callback<void()> on_written) {
+          copy_blocks(blocks, std::move(on_written));
+        }));
   }
   if (pending_count_ == 0)
     timer_.start(has_failed_copy_ ? kRetryDelay : 0s, [this] { list_blocks(); });
+}
+
+void Flattener::copy_blocks(BlockSet::Interval blocks, Callback<void()> on_written) {
+  writes_.copy_blocks(
+      blocks, lifetime_.guard([this, on_written = std::move(on_written)](IoError error) mutable {
+        if (error == IoError::kNone) on_written();
+        --pending_count_;
+        has_failed_copy_ |= error == IoError::kDamaged;
+        timer_.start(Duration::zero(), [this] { start_copies(); });
+      }));
 }
 
 // The parent stays protected until a recovery of the metadata would find `flattened_sequence`.

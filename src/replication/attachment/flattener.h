@@ -17,6 +17,7 @@ class Flattener {
   void wait_for_guest_write(Instant deadline);
   void list_blocks();
   void start_copies();
+  void copy_blocks(BlockSet::Interval blocks, Callback<void()> on_written);
   void record_end();
 
   EventLoop& loop_;

@@ -295,7 +295,7 @@ void WritePath::append_record(Part part, uint32_t block_count, const Buffer& dat
     copy.is_outdated |= copy.part.get_first_block() < header.first_block + block_count &&
                         header.first_block < copy.part.get_end_block();
   }
-  const Sequence sequence = owner_->append(header, data);
+  const Sequence sequence = owner_->append(header, data, part.is_copy);
   REMORA_CHECK(sequenced_.empty() || sequenced_.front().sequence + sequenced_.size() == sequence);
   Buffer merged_block = part.is_partial() ? data : Buffer();
   sequenced_.push_back({sequence, std::move(part), std::move(merged_block)});

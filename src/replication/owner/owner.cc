@@ -299,15 +299,22 @@ bool Owner::can_append(RecordKind kind) {
           links_.can_commit([](const MemberLink& link) { return link.is_accepting_writes(); }));
 }
 
-Sequence Owner::append(const RecordHeader& header, Buffer data) {
+Sequence Owner::append(const RecordHeader& header, Buffer data, bool is_copy) {
   REMORA_CHECK(is_serving());
   record_guest_request();
+  if (is_copy) copy_sequences_.push_back(stream_.get_last_sequence() + 1);
   return stream_.append_new(header, std::move(data));
 }
 
 void Owner::handle_commit(Instant issue_time) {
   lease_.extend(issue_time);
-  if (is_serving()) host_.record_commit(issue_time);
+  bool is_copy = get_record().rollback_snapshot_id() != 0;
+  const Sequence commit_point = stream_.get_commit_point();
+  for (; !copy_sequences_.empty() && copy_sequences_.front() <= commit_point;
+       copy_sequences_.pop_front()) {
+    is_copy |= copy_sequences_.front() == commit_point;
+  }
+  if (is_serving() && !is_copy) host_.record_commit(issue_time);
   record_end_if_finished();
   if (is_serving() || phase_ == Phase::kReleasing) listener_.handle_write_progress();
   cutter_.handle_commit();

@@ -66,7 +66,9 @@ class Owner final : public BlockReader,
   void read(const ReadQuery& query, Completion done) override;
   CloneReader& get_clone_reader() { return *clone_reader_; }  // Only while it has ancestors.
   bool can_append(RecordKind kind);
-  Sequence append(const RecordHeader& header, Buffer data);
+  // `is_copy` if it is not a guest's.
+  Sequence append(const RecordHeader& header, Buffer data, bool is_copy = false);
+  const HostContext& get_host() const { return host_; }
   void set_commit_observer(WriteStream::CommitObserver observer) {
     stream_.set_commit_observer(std::move(observer));
   }
@@ -134,6 +136,7 @@ class Owner final : public BlockReader,
   const proto::Attachment attachment_;
   Listener& listener_;
   Phase phase_ = Phase::kClaiming;
+  std::deque<Sequence> copy_sequences_;  // Those that are not committed.
   bool can_earlier_epoch_hold_lease_ = true;
   bool has_previous_owner_exited_ = false;
 

@@ -25,6 +25,16 @@ struct ProcessIds {
   uint64_t exited = 0;  // Has provably exited, and so holds no read lease.
 };
 
+// Blocks that a flatten or a rollback reads, and writes to the volume's stream.
+struct Rewrite {
+  // The caller of pace_rewrite() calls `on_written` if the blocks have been written.
+  using StartCallback = Callback<void(Callback<void()> on_written)>;
+
+  VolumeId volume;
+  uint64_t size_bytes = 0;
+  bool is_urgent = false;  // The volume is unusable meanwhile, so it counts as a repair.
+};
+
 // What the replication state machines of one thread use of their host. It outlives all of them.
 struct HostContext {
   // Returns this thread's channel to the thread of the member's store.
@@ -63,6 +73,9 @@ struct HostContext {
   mutable Callback<void(StoreId, StatusCallback done)> renew_store_label{};
   // Owners call this when a guest's record that was issued at the given time has been committed.
   Callback<void(Instant)> record_commit = [](Instant) {};
+  // Runs `start` once the copy rate permits the rewrite, possibly at once.
+  mutable Callback<void(const Rewrite&, Rewrite::StartCallback start)> pace_rewrite =
+      [](const Rewrite&, Rewrite::StartCallback start) { start([] {}); };
 };
 
 // How long a state machine waits before it repeats a failed request to etcd or to a peer.

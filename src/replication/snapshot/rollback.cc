@@ -24,7 +24,9 @@ std::unique_ptr<MemberSnapshotReader> open_change_reader(const HostContext& host
 
 Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
                    const proto::Snapshot& snapshot, Sequence commit_point)
-    : device_(device),
+    : host_(host),
+      volume_id_(record.id()),
+      device_(device),
       snapshot_id_(snapshot.id()),
       commit_point_(commit_point),
       snapshot_end_block_(get_end_block(snapshot.size_bytes())),
@@ -137,7 +139,22 @@ void Rollback::write_range(BlockSet::Interval blocks, Bytes data) {
   });
   ++request_count_;
   if (data.empty()) return device_.write_zeroes(offset_bytes, size_bytes, std::move(done));
-  device_.write(offset_bytes, Buffer::copy_from(data.first(size_bytes)), std::move(done));
+  pace_write(offset_bytes, Buffer::copy_from(data.first(size_bytes)), std::move(done));
+}
+
+// A waiting write counts against kMaxRequestCount, so this paces the reads too.
+void Rollback::pace_write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done) {
+  const Rewrite rewrite{volume_id_, data.size(), /*is_urgent=*/true};
+  host_.pace_rewrite(
+      rewrite, lifetime_.guard([this, offset_bytes, data = std::move(data),
+                                done = std::move(done)](Callback<void()> on_written) mutable {
+        device_.write(
+            offset_bytes, data,
+            [on_written = std::move(on_written), done = std::move(done)](IoError error) mutable {
+              if (error == IoError::kNone) on_written();
+              done(error);
+            });
+      }));
 }
 
 void Rollback::fail(BlockIndex block, IoError error) {

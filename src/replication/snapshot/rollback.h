@@ -32,9 +32,12 @@ class Rollback {
   void write_blocks(BlockIndex first_block, const BlockListing& listing, Bytes data);
   // Zeroes the blocks if `data` is empty.
   void write_range(BlockSet::Interval blocks, Bytes data);
+  void pace_write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done);
   void fail(BlockIndex block, IoError error);
   void report_progress();
 
+  const HostContext& host_;
+  const VolumeId volume_id_;
   BlockDevice& device_;
   const uint64_t snapshot_id_;
   const Sequence commit_point_;
