@@ -302,7 +302,7 @@ class ScaleBenchmark {
       std::vector<BlockRun> runs;
       runs.reserve(blocks.size());
       for (const BlockIndex block : blocks) runs.push_back({block, 1, data.versions[runs.size()]});
-      target.write_blocks(runs, data.checksums, data.data,
+      target.write_blocks(runs, data.checksums, data.buffers.front(),
                           [this](IoError error) { count_completion(error); });
     };
     ++pending_count_;

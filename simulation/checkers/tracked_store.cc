@@ -112,9 +112,9 @@ class TrackedStore::TrackedReplica final : public Replica {
                      Callback<void(IoError, const BlockData&)> done) override {
     replica_.read_versions(versions, priority, std::move(done));
   }
-  void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums, Bytes data,
-                    Completion done) override {
-    if (store_.is_full_ && !data.empty()) {
+  void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums,
+                    const Buffer& data, Completion done) override {
+    if (store_.is_full_ && !checksums.empty()) {
       return store_.process_.defer([done = std::move(done)]() mutable { done(IoError::kNoSpace); });
     }
     replica_.write_blocks(runs, checksums, data, std::move(done));

@@ -31,6 +31,10 @@ class FaultyDisk final : public Disk {
         std::bind_front(&Disk::write, disk_.get(), offset_bytes, std::move(buffer), durability),
         /*needs_space=*/true, std::move(done));
   }
+  void transfer_in_bulk(BulkTransfer transfer, Completion done) override {
+    fault_.empty() ? disk_->transfer_in_bulk(std::move(transfer), std::move(done))
+                   : Disk::transfer_in_bulk(std::move(transfer), std::move(done));
+  }
   void sync(Completion done) override {
     submit_request(std::bind_front(&Disk::sync, disk_.get()), /*needs_space=*/false,
                    std::move(done));

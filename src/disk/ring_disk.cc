@@ -17,6 +17,7 @@
 #include "base/pending_syncs.h"
 #include "base/thread_cores.h"
 #include "base/types.h"
+#include "disk/blocking_transfer.h"
 #include "disk/file_disk.h"
 #include "os/durable_file.h"
 
@@ -98,6 +99,40 @@ void RingDisk::write(uint64_t offset_bytes, Buffer buffer, Durability durability
   const OperationType type =
       durability == Durability::kSynced ? OperationType::kSyncedWrite : OperationType::kWrite;
   start_operation({type, offset_bytes, size_bytes, std::move(buffer), std::move(done)});
+}
+
+void RingDisk::transfer_in_bulk(BulkTransfer transfer, Completion done) {
+  for (const auto& [offset_bytes, buffer] : transfer.extents)
+    REMORA_CHECK_LE(offset_bytes + buffer.size(), size_bytes_);
+  if (!transfer.is_write || !is_in_memory_)
+    return offload_transfer(std::move(transfer), std::move(done));
+  // A write locks a tmpfs file, so the event loop would wait for a preempted worker.
+  auto& [offset_bytes, buffer] = transfer.extents.front();
+  write(offset_bytes, std::move(buffer), Durability::kVolatile,
+        [this, task = std::move(transfer.task), done = std::move(done)](IoError error) mutable {
+          if (error != IoError::kNone) return done(error);
+          offload_transfer({.task = std::move(task)}, std::move(done));
+        });
+}
+
+void RingDisk::offload_transfer(BulkTransfer transfer, Completion done) {
+  const auto transfer_extents = transfer.is_write ? write_extents
+                                : is_in_memory_   ? read_extents_serially
+                                                  : read_extents_concurrently;
+  auto finish = lifetime_.guard(
+      [this, done = std::move(done)](const BulkTransfer& finished, int error_number) mutable {
+        if (error_number == 0) return done(IoError::kNone);
+        if (!finished.is_write) return done(IoError::kDeviceFailed);
+        const auto& [offset_bytes, buffer] = finished.extents.front();
+        done(report_failure({OperationType::kWrite, offset_bytes, buffer.size(), {}, {}},
+                            error_number));
+      });
+  bulk_workers_.submit_task([this, transfer_extents, transfer = std::move(transfer),
+                             finish = std::move(finish)]() mutable {
+    const int error_number = transfer_extents(file_.get(), transfer.extents);
+    if (error_number == 0) transfer.task();
+    reactor_.post(std::bind_front(std::move(finish), std::move(transfer), error_number));
+  });
 }
 
 void RingDisk::sync(Completion done) {
@@ -281,10 +316,7 @@ void RingDisk::handle_completion(uint32_t slot_index, int result, Instant now) {
 
 void RingDisk::handle_result(uint32_t slot_index, int result) {
   Operation& operation = slots_[slot_index];
-  // Linux 6.1 passes these on when it cannot repeat the request itself, as in an interrupt handler.
-  // At the task limit, it cancels a request for which it cannot create a worker thread.
-  if (result == -EAGAIN || result == -EINTR || result == -ECANCELED)
-    return queue_request(slot_index);
+  if (is_transient_ring_error(-result)) return queue_request(slot_index);
   if (result == 0 && is_sliced(operation)) result = kAllocationSliceBytes;
   if (result > 0 && std::cmp_less(result, operation.size_bytes)) {
     operation.offset_bytes += result;

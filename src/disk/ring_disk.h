@@ -36,6 +36,7 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   uint64_t get_size_bytes() const override { return size_bytes_; }
   void read(uint64_t offset_bytes, Buffer buffer, Completion done) override;
   void write(uint64_t offset_bytes, Buffer buffer, Durability durability, Completion done) override;
+  void transfer_in_bulk(BulkTransfer transfer, Completion done) override;
   void sync(Completion done) override;
   void allocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
   void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Completion done) override;
@@ -66,6 +67,7 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   RingDisk(Reactor& reactor, FileDescriptor file, std::string path, uint64_t size_bytes,
            const io_uring& ring);
 
+  void offload_transfer(BulkTransfer transfer, Completion done);
   void start_operation(Operation operation);
   void queue_request(uint32_t slot_index);
   void dispatch_requests();
@@ -102,6 +104,10 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   Lifetime lifetime_;
   // Not io_uring's workers, which all rings of a thread share. Destroyed first: they use `slots_`.
   WorkerPool workers_{"disk", /*max_thread_count=*/16, WorkerPool::Priority::kElevated};
+  // Separate, so that a guest's request never waits for a copy's.
+  WorkerPool bulk_workers_{
+      "disk-bulk", /*max_thread_count=*/16,
+      getenv("XRT") ? WorkerPool::Priority::kElevated : WorkerPool::Priority::kNormal};
 };
 
 }  // namespace remora

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <utility>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/callback.h"
@@ -21,12 +23,27 @@ class Disk {
     kSynced,  // This write, and no other, is durable on completion (RWF_DSYNC).
   };
 
+  struct Extent {
+    uint64_t offset_bytes = 0;
+    Buffer buffer;
+  };
+  struct BulkTransfer {
+    bool is_write = false;        // It is then volatile, and has one extent.
+    std::vector<Extent> extents;  // 1 to kMaxTransferBlocks.
+    // Runs if all extents were transferred. It may run on another thread, until the disk is
+    // destroyed, so it must own everything that it accesses.
+    std::function<void()> task;
+  };
+
   virtual ~Disk() = default;
 
   virtual uint64_t get_size_bytes() const = 0;
   virtual void read(uint64_t offset_bytes, Buffer buffer, Completion done) = 0;
   virtual void write(uint64_t offset_bytes, Buffer buffer, Durability durability,
                      Completion done) = 0;
+  // For copies: a disk may spare its event loop the system calls and the task, and take longer.
+  // After a failed read, only read() shows which extent is unreadable.
+  virtual void transfer_in_bulk(BulkTransfer transfer, Completion done);
   // Makes every operation durable that completed before this call.
   virtual void sync(Completion done) = 0;
   // Reserves the range in the file system, so that writing it needs no further space. Changes no

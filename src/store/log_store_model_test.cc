@@ -372,12 +372,13 @@ class ModelRun {
     const bool has_data = !blocks.data.empty();
     if (!has_data) history.add_mutation(apply, true);
     ++pending_count_;
-    replica.write_blocks(runs, blocks.checksums, blocks.data, [=, this, &history](IoError error) {
-      --pending_count_;
-      if (error == IoError::kNoSpace && has_data) return;
-      ASSERT_EQ(error, history.current.exists ? IoError::kNone : IoError::kDeleted);
-      if (error == IoError::kNone && has_data) history.add_mutation(apply, true);
-    });
+    replica.write_blocks(
+        runs, blocks.checksums, Buffer::copy_from(blocks.data), [=, this, &history](IoError error) {
+          --pending_count_;
+          if (error == IoError::kNoSpace && has_data) return;
+          ASSERT_EQ(error, history.current.exists ? IoError::kNone : IoError::kDeleted);
+          if (error == IoError::kNone && has_data) history.add_mutation(apply, true);
+        });
   }
 
   void add_coverage(History& history, Replica& replica) {

@@ -180,7 +180,8 @@ TEST_P(GrowingFileTest, BatchesGoToWrittenExtentsBesideAFill) {
       const BlockRun run{BlockIndex(block), 32, Sequence(1), false};
       TestBlocks blocks;
       blocks.add_blocks(ReplicaId(2), run.first_block, run.block_count, run.version);
-      copy.write_blocks(std::span(&run, 1), blocks.checksums, blocks.data, expect_success);
+      copy.write_blocks(std::span(&run, 1), blocks.checksums, Buffer::copy_from(blocks.data),
+                        expect_success);
     }
     scheduler.run_for(1250us);
   }

@@ -51,7 +51,8 @@ class StoreFixture : public testing::Test, protected TestStore {
     if (!run.is_zero)
       blocks.add_blocks(replica.get_info().id, run.first_block, run.block_count, run.version);
     return run_operation([&](auto done) {
-      replica.write_blocks(std::span(&run, 1), blocks.checksums, blocks.data, done);
+      replica.write_blocks(std::span(&run, 1), blocks.checksums, Buffer::copy_from(blocks.data),
+                           done);
     });
   }
 

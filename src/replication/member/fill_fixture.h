@@ -56,7 +56,8 @@ class FillFixture : public testing::TestWithParam<uint64_t>, protected store::Te
     store::TestBlocks blocks;
     blocks.add_blocks(target->get_info().id, run.first_block, run.block_count, run.version);
     ASSERT_EQ(run_operation([&](auto done) {
-                replica.write_blocks(std::span(&run, 1), blocks.checksums, blocks.data, done);
+                replica.write_blocks(std::span(&run, 1), blocks.checksums,
+                                     Buffer::copy_from(blocks.data), done);
               }),
               IoError::kNone);
   }

@@ -15,7 +15,7 @@
 namespace remora {
 namespace {
 
-constexpr size_t kMaxPassCount = 32;
+const size_t kMaxPassCount = getenv("XPASS") ? atoi(getenv("XPASS")) : 128;
 constexpr int kMaxSliceRetryCount = 8;
 constexpr uint64_t kListedSpanFactor = 2;
 constexpr size_t kMaxCoverageSetCount = 8;
@@ -192,40 +192,46 @@ void FillTarget::request_slice(PassIterator pass) {
                            : replica_.get_coverage().get_run(chunks.get_begin()).sequences);
   *request.mutable_damaged_blocks() = encode_intervals(find_damaged_blocks(*pass));
   host_.share_channel(pass->source, rpc::TrafficClass::kCopy)
-      ->call_with_data(
-          rpc::kFill, request, kSliceTimeout,
-          lifetime_.guard([this, pass, request_time = host_.loop.get_time()](
-                              absl::StatusOr<proto::FillResponse> response, Bytes data) {
-            if (response.ok()) {
-              throttle_.record_slice(
-                  pass->source.host(),
-                  {request_time, response->source_duration_us() * 1us, data.size()});
-            }
-            if (data.size() < kSliceBytes) throttle_.refund(kSliceBytes - data.size());
-            const absl::Status status =
-                response.ok() ? store_slice(pass, *response, data) : response.status();
-            if (status.ok()) return;
-            spdlog::debug("replica {:016x}: fill of chunk {} from {} failed: {}",
-                          replica_.get_info().id, get_chunk(pass->next_block), pass->source.host(),
-                          format_status(status));
-            if (absl::IsUnavailable(status) && retry_slice(pass)) return;
-            // Each source may be damaged in another of the chunks.
-            if (absl::IsDataLoss(status)) {
-              queue_.truncate_claim(pass->claim, get_chunk(pass->next_block) + 1);
-              pass->round_count = 2;
-            }
-            finish_attempt(pass);
-          }));
+      ->call_raw(rpc::kFill, {view_text(request.SerializeAsString())}, kSliceTimeout,
+                 lifetime_.guard([this, pass, request_time = host_.loop.get_time()](
+                                     const absl::Status& status, rpc::Payload reply) {
+                   handle_reply(pass, request_time, status, reply);
+                 }));
+}
+
+void FillTarget::handle_reply(PassIterator pass, Instant request_time, absl::Status status,
+                              rpc::Payload reply) {
+  if (reply.data.size() < kSliceBytes) throttle_.refund(kSliceBytes - reply.data.size());
+  google::protobuf::Arena arena;
+  auto& response = *google::protobuf::Arena::CreateMessage<proto::FillResponse>(&arena);
+  if (status.ok() &&
+      !response.ParseFromArray(reply.body.data(), static_cast<int>(reply.body.size())))
+    status = absl::InternalError("the reply is not a valid FillResponse");
+  if (status.ok()) {
+    throttle_.record_slice(pass->source.host(),
+                           {request_time, response.source_duration_us() * 1us, reply.data.size()});
+    status = store_slice(pass, response, reply.data.empty() ? Buffer() : reply.share_data());
+  }
+  if (status.ok()) return;
+  spdlog::debug("replica {:016x}: fill of chunk {} from {} failed: {}", replica_.get_info().id,
+                get_chunk(pass->next_block), pass->source.host(), format_status(status));
+  if (absl::IsUnavailable(status) && retry_slice(pass)) return;
+  // Each source may be damaged in another of the chunks.
+  if (absl::IsDataLoss(status)) {
+    queue_.truncate_claim(pass->claim, get_chunk(pass->next_block) + 1);
+    pass->round_count = 2;
+  }
+  finish_attempt(pass);
 }
 
 absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillResponse& response,
-                                     Bytes data) {
+                                     const Buffer& data) {
   const BlockIndex max_end_block = get_first_block(pass->claim.chunks.get_end());
-  const auto runs = decode_runs(response, data, pass->next_block, max_end_block);
+  const auto runs = decode_runs(response, data.bytes(), pass->next_block, max_end_block);
   if (!runs.ok()) return runs.status();
   const auto coverage = decode_intervals<Sequence>(response.coverage());
   if (!coverage.ok()) return coverage.status();
-  if (!data.empty() && !has_space()) return convert_to_status(IoError::kNoSpace);
+  if (data.size() != 0 && !has_space()) return convert_to_status(IoError::kNoSpace);
   const BlockIndex end_block(response.end_block());
   pass->slice_next_version = Sequence(response.next_version());
   if (response.next_version() != 0 &&

@@ -64,7 +64,10 @@ class FillTarget {
   bool retry_slice(PassIterator pass);
   void acquire_slice(PassIterator pass);
   void request_slice(PassIterator pass);
-  absl::Status store_slice(PassIterator pass, const proto::FillResponse& response, Bytes data);
+  void handle_reply(PassIterator pass, Instant request_time, absl::Status status,
+                    rpc::Payload reply);
+  absl::Status store_slice(PassIterator pass, const proto::FillResponse& response,
+                           const Buffer& data);
   void handle_write(PassIterator pass, BlockIndex end_block, IoError error);
   void advance_pass(PassIterator pass, BlockIndex end_block);
   void record_unreadable_block(PassIterator pass, BlockIndex end_block);

@@ -84,7 +84,7 @@ struct EpochTail {
   SequenceSet sequences;
 };
 
-// Background reads yield the device to guests' requests.
+// Background reads yield the device and the store's thread to guests' requests.
 enum class ReadPriority : uint8_t { kGuest, kBackground };
 
 struct ReplicaInfo {
@@ -205,10 +205,11 @@ class Replica {
 
   // Merges committed blocks from a fill: in each interval a higher version wins, and an equal
   // version replaces a damaged one. Runs may overlap, in any order. `checksums` and `data` hold the
-  // at most kMaxTransferBlocks blocks of the non-zero runs, and are copied. The blocks are visible
-  // when `done` runs.
+  // at most kMaxTransferBlocks blocks of the non-zero runs. The store keeps a reference to `data`,
+  // which must not change. The blocks are visible when `done` runs. If one does not match its
+  // checksum, none is merged, and the result is kDamaged.
   virtual void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums,
-                            Bytes data, Completion done) = 0;
+                            const Buffer& data, Completion done) = 0;
   // Records that `block` has `version` but that its data is unavailable, as a damaged block. A
   // stored version of its interval that is at least as high stays. Like any damage mark, this one
   // is durable only after a checkpoint; a read of the block fails in any case.

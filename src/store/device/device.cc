@@ -66,11 +66,17 @@ void Device::submit_write(Write write) {
   if (reject_if_failed(write.done)) return;
   activity_.written_bytes += write.buffer.size();
   disk_requests_.record_start();
-  const WriteSlot slot = writes_.insert(
-      {write.address, write.buffer, write.durability, write.is_batch_part, std::move(write.done)});
-  disk_.write(
-      write.address.value() * kBlockBytes, std::move(write.buffer), write.durability,
-      lifetime_.guard([this, slot](IoError error) { finish_write(writes_.remove(slot), error); }));
+  const WriteSlot slot = writes_.insert({write.address, write.buffer, write.durability,
+                                         write.is_batch_part, std::move(write.done), write.task});
+  const uint64_t offset_bytes = write.address.value() * kBlockBytes;
+  auto done =
+      lifetime_.guard([this, slot](IoError error) { finish_write(writes_.remove(slot), error); });
+  if (!write.task)
+    return disk_.write(offset_bytes, std::move(write.buffer), write.durability, std::move(done));
+  disk_.transfer_in_bulk({.is_write = true,
+                          .extents = {{offset_bytes, std::move(write.buffer)}},
+                          .task = std::move(write.task)},
+                         std::move(done));
 }
 
 void Device::finish_write(Write write, IoError error) {
@@ -98,11 +104,38 @@ void Device::read_in_background(Address address, const Buffer& buffer, Disk::Com
   });
 }
 
-void Device::write_in_background(Address address, const Buffer& buffer, Disk::Completion done) {
-  background_.submit_request(buffer.size(), [=, this, done = std::move(done)]() mutable {
-    write(address, buffer, Disk::Durability::kVolatile,
-          wrap_background_completion(buffer.size(), std::move(done)));
+void Device::write_in_background(Address address, const Buffer& buffer, std::function<void()> task,
+                                 Disk::Completion done) {
+  Write write{.address = address,
+              .buffer = buffer,
+              .durability = Disk::Durability::kVolatile,
+              .done = wrap_background_completion(buffer.size(), std::move(done)),
+              .task = std::move(task)};
+  background_.submit_request(buffer.size(), [this, write = std::move(write)]() mutable {
+    submit_write(std::move(write));
   });
+}
+
+void Device::read_in_bulk(std::vector<Disk::Extent> extents, std::function<void()> task,
+                          Disk::Completion done) {
+  uint64_t size_bytes = 0;
+  for (const Disk::Extent& extent : extents) size_bytes += extent.buffer.size();
+  background_.submit_request(
+      size_bytes,
+      [this, size_bytes,
+       transfer = Disk::BulkTransfer{.extents = std::move(extents), .task = std::move(task)},
+       done = wrap_background_completion(size_bytes, std::move(done))]() mutable {
+        if (reject_if_failed(done)) return;
+        activity_.read_bytes += size_bytes;
+        disk_requests_.record_start();
+        disk_.transfer_in_bulk(
+            std::move(transfer),
+            lifetime_.guard([this, done = std::move(done)](IoError error) mutable {
+              count_completion();
+              if (error == IoError::kNone) unreadable_addresses_.clear();
+              done(error);
+            }));
+      });
 }
 
 Disk::Completion Device::wrap_background_completion(uint64_t size_bytes, Disk::Completion done) {

@@ -88,7 +88,12 @@ class Device {
 
   // As read() and an unsynced write(), but through the BackgroundQueue.
   void read_in_background(Address address, const Buffer& buffer, Disk::Completion done);
-  void write_in_background(Address address, const Buffer& buffer, Disk::Completion done);
+  // With a `task`, this is a Disk::BulkTransfer.
+  void write_in_background(Address address, const Buffer& buffer, std::function<void()> task,
+                           Disk::Completion done);
+  // A Disk::BulkTransfer, which is one request of the BackgroundQueue. A failure is not counted.
+  void read_in_bulk(std::vector<Disk::Extent> extents, std::function<void()> task,
+                    Disk::Completion done);
 
   void sync(Disk::Completion done);
   // These two may fail with kNoSpace, which leaves the device in service. XFS needs space to punch
@@ -123,6 +128,7 @@ class Device {
     Disk::Durability durability{};
     bool is_batch_part = false;
     Disk::Completion done;
+    std::function<void()> task{};  // Of a Disk::BulkTransfer.
   };
   using WriteSlot = SlotPool<Write>::Slot;
 

@@ -14,7 +14,7 @@ struct PendingWrite {
 }  // namespace
 
 void ExtentWriter::write_blocks(ReplicaKey replica_key, const Buffer& data,
-                                Callback<void(const Addresses&)> done) {
+                                Callback<void(const Addresses&)> done, std::function<void()> task) {
   const ReplicaKey stream = select_stream(replica_key);
   const uint64_t block_count = data.size() / kBlockBytes;
   const auto write = std::make_shared<PendingWrite>(PendingWrite{.done = std::move(done)});
@@ -33,7 +33,7 @@ void ExtentWriter::write_blocks(ReplicaKey replica_key, const Buffer& data,
     ++write->extent_count;
     device_.write_in_background(extent.address,
                                 data.slice(offset * kBlockBytes, extent.block_count * kBlockBytes),
-                                [write](IoError) {
+                                std::exchange(task, {}), [write](IoError) {
                                   if (--write->extent_count == 0) write->done(write->addresses);
                                 });
   }

@@ -24,8 +24,9 @@ class ExtentWriter {
 
   // Writes 1 to kMaxTransferBlocks blocks, for which a segment must be free. `done` receives the
   // address of each, and passes them to release_blocks() once the block map has them.
+  // `task` is optional, and that of a Disk::BulkTransfer.
   void write_blocks(ReplicaKey replica_key, const Buffer& data,
-                    Callback<void(const Addresses&)> done);
+                    Callback<void(const Addresses&)> done, std::function<void()> task = {});
   void release_blocks(const Addresses& addresses);
   // Returns the length of the first extent of one write's `addresses`.
   uint64_t count_contiguous_blocks(std::span<const Address> addresses) const;

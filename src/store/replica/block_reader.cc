@@ -10,6 +10,32 @@ namespace {
 // Reading this many unneeded blocks costs less than another request.
 constexpr uint64_t kMaxGapBlocks = 4;
 
+// Bit i is set if block i of `data` does not match `entries[i]`.
+uint64_t find_damaged_blocks(std::span<const BlockEntry> entries, Bytes data) {
+  uint64_t damaged_mask = 0;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (entries[index].has_data() &&
+        compute_checksum(data.subspan(index * kBlockBytes, kBlockBytes)) != entries[index].checksum)
+      damaged_mask |= 1ULL << index;
+  }
+  return damaged_mask;
+}
+
+// What the task of a bulk read accesses.
+struct BulkRead {
+  absl::InlinedVector<BlockEntry, kMaxTransferBlocks> entries;
+  Buffer buffer;
+  // The blocks that are read elsewhere, each with its index in `buffer`.
+  std::vector<std::pair<Buffer, uint8_t>> staged_blocks{};
+  uint64_t damaged_mask = 0;
+
+  void verify_blocks() {
+    for (const auto& [block, index] : staged_blocks)
+      copy_bytes(block.bytes(), buffer.data() + (index * kBlockBytes));
+    damaged_mask = find_damaged_blocks(entries, buffer.bytes());
+  }
+};
+
 }  // namespace
 
 void BlockReader::read_blocks(ReplicaState& state, std::span<const BlockIndex> blocks,
@@ -145,32 +171,75 @@ void BlockReader::read_entries(ReadIterator read) {
     }
   }
   std::ranges::sort(indexes, {}, [&](uint8_t index) { return entries[index].address; });
+  if (indexes.empty()) return device_.defer([this, read] { verify_entries(read); });
+  read->priority == ReadPriority::kBackground ? read_in_bulk(read) : read_extents(read);
+}
+
+template <class Function>
+void BlockReader::for_each_extent(const Read& read, Function visit) const {
+  const auto& indexes = read.disk_indexes;
   for (size_t begin = 0, end = 1; begin < indexes.size(); ++end) {
     if (end < indexes.size()) {
-      const Address last = entries[indexes[end - 1]].address;
-      const Address next = entries[indexes[end]].address;
+      const Address last = read.entries[indexes[end - 1]].address;
+      const Address next = read.entries[indexes[end]].address;
       // A gap in another segment may never have been written.
-      const bool may_have_gap = geometry_.get_segment(last) == geometry_.get_segment(next);
-      if (next - last <= 1 + (may_have_gap ? kMaxGapBlocks : 0)) continue;
+      if (next - last <= 1 || (next - last <= 1 + kMaxGapBlocks &&
+                               geometry_.get_segment(last) == geometry_.get_segment(next)))
+        continue;
     }
-    read_extent(read, std::exchange(begin, end), end);
+    visit(std::exchange(begin, end), end);
   }
-  if (read->pending_extent_count == 0) device_.defer([this, read] { verify_entries(read); });
+}
+
+BlockReader::Extent BlockReader::make_extent(const Read& read, uint8_t begin, uint8_t end) {
+  const std::span indexes = std::span(read.disk_indexes).subspan(begin, end - begin);
+  const Address address = read.entries[indexes.front()].address;
+  const uint64_t block_count = read.entries[indexes.back()].address - address + 1;
+  if (block_count == indexes.size() && std::ranges::is_sorted(indexes) &&
+      block_count == indexes.back() - indexes.front() + 1U) {
+    return {address, read.buffer.slice(indexes.front() * kBlockBytes, block_count * kBlockBytes)};
+  }
+  return {address, Buffer(block_count * kBlockBytes), /*is_staged=*/true};
+}
+
+void BlockReader::read_in_bulk(ReadIterator read) {
+  const auto bulk = std::make_shared<BulkRead>(BulkRead{read->entries, read->buffer});
+  std::vector<Disk::Extent> extents;
+  extents.reserve(read->disk_indexes.size());
+  for_each_extent(*read, [&](uint8_t begin, uint8_t end) {
+    Extent extent = make_extent(*read, begin, end);
+    for (; extent.is_staged && begin < end; ++begin) {
+      const uint8_t index = read->disk_indexes[begin];
+      const uint64_t offset = read->entries[index].address - extent.address;
+      bulk->staged_blocks.emplace_back(extent.buffer.slice(offset * kBlockBytes, kBlockBytes),
+                                       index);
+    }
+    extents.push_back({extent.address.value() * kBlockBytes, std::move(extent.buffer)});
+  });
+  device_.read_in_bulk(
+      std::move(extents), [bulk] { bulk->verify_blocks(); },
+      [this, read, bulk](IoError error) {
+        if (error != IoError::kNone && !device_.is_failed()) return read_extents(read);
+        for (const uint8_t index : read->disk_indexes)
+          segments_.unpin(geometry_.get_segment(read->entries[index].address));
+        error == IoError::kNone ? finish_verification(read, bulk->damaged_mask)
+                                : finish_read(read, error, {});
+      });
+}
+
+void BlockReader::read_extents(ReadIterator read) {
+  for_each_extent(*read, [&](uint8_t begin, uint8_t end) { read_extent(read, begin, end); });
 }
 
 void BlockReader::read_extent(ReadIterator read, uint8_t begin, uint8_t end) {
   ++read->pending_extent_count;
-  const std::span indexes = std::span(read->disk_indexes).subspan(begin, end - begin);
-  const Address address = read->entries[indexes.front()].address;
-  const uint64_t block_count = read->entries[indexes.back()].address - address + 1;
   if (read->priority == ReadPriority::kGuest) device_.get_background_queue().record_guest_request();
-  if (block_count == indexes.size() && std::ranges::is_sorted(indexes) &&
-      block_count == indexes.back() - indexes.front() + 1U) {
-    return device_.read(
-        address, read->buffer.slice(indexes.front() * kBlockBytes, block_count * kBlockBytes),
-        [=, this](IoError error) { finish_extent(read, begin, end, error, {}); });
+  auto [address, buffer, is_staged] = make_extent(*read, begin, end);
+  if (!is_staged) {
+    return device_.read(address, std::move(buffer),
+                        [=, this](IoError error) { finish_extent(read, begin, end, error, {}); });
   }
-  const Buffer extent(block_count * kBlockBytes);
+  const Buffer extent = std::move(buffer);
   device_.read(address, extent, [=, this](IoError error) {
     if (error == IoError::kNone) return finish_extent(read, begin, end, error, extent.bytes());
     // The unreadable sector may be in a gap.
@@ -198,23 +267,20 @@ void BlockReader::finish_extent(ReadIterator read, uint8_t begin, uint8_t end, I
 }
 
 void BlockReader::verify_entries(ReadIterator read) {
+  finish_verification(read, find_damaged_blocks(read->entries, read->buffer.bytes()));
+}
+
+void BlockReader::finish_verification(ReadIterator read, uint64_t damaged_mask) {
+  if (damaged_mask != 0) return report_damage(read, damaged_mask);
   const size_t block_count = read->entries.size();
   std::array<Sequence, kMaxTransferBlocks> versions;
   BlockChecksums checksums;
   uint64_t stored_mask = 0;
-  uint64_t damaged_mask = 0;
   for (size_t index = 0; index < block_count; ++index) {
     const BlockEntry& entry = read->entries[index];
     versions.at(index) = entry.version;
     checksums.at(index) = entry.checksum;
-    if (!entry.has_data()) continue;
-    stored_mask |= 1ULL << index;
-    const Bytes block = read->buffer.bytes().subspan(index * kBlockBytes, kBlockBytes);
-    if (compute_checksum(block) != entry.checksum) damaged_mask |= 1ULL << index;
-  }
-  if (damaged_mask != 0) {
-    report_damage(read, damaged_mask);
-    return;
+    if (entry.has_data()) stored_mask |= 1ULL << index;
   }
   finish_read(read, IoError::kNone,
               {read->buffer.bytes(), std::span(versions).first(block_count),

@@ -53,6 +53,12 @@ class BlockReader {
     ReadCallback done;
   };
   using ReadIterator = std::pmr::list<Read>::iterator;
+  // One request.
+  struct Extent {
+    Address address;
+    Buffer buffer;
+    bool is_staged = false;  // Otherwise `buffer` is part of that of the read.
+  };
 
   ReadIterator add_read(const ReplicaState& state, ReadCallback done);
   void start_read(ReplicaState& state, ReadIterator read, std::span<const BlockIndex> blocks,
@@ -64,11 +70,19 @@ class BlockReader {
   void read_unless_outdated(ReadIterator read, ReplicaState& state, Sequence min_version,
                             uint64_t drop_count);
   void read_entries(ReadIterator read);
+  // Calls `visit(begin, end)` for each range of `disk_indexes` that one request reads.
+  template <class Function>
+  void for_each_extent(const Read& read, Function visit) const;
+  static Extent make_extent(const Read& read, uint8_t begin, uint8_t end);
+  // Reads and verifies off the event loop. After a failure, continues with read_extents().
+  void read_in_bulk(ReadIterator read);
+  void read_extents(ReadIterator read);
   // Makes one request for the entries [begin, end) of `disk_indexes`.
   void read_extent(ReadIterator read, uint8_t begin, uint8_t end);
   // `extent` is empty if the request has read into the buffer of `read`.
   void finish_extent(ReadIterator read, uint8_t begin, uint8_t end, IoError error, Bytes extent);
   void verify_entries(ReadIterator read);
+  void finish_verification(ReadIterator read, uint64_t damaged_mask);
   void report_damage(ReadIterator read, uint64_t damaged_mask);
   void report_damaged_versions(ReadIterator read, uint64_t damaged_mask);
   void fail_read(ReadIterator read, IoError error);

@@ -76,8 +76,8 @@ class LogReplica final : public Replica {
     return verifier_.append(state_, record, std::move(done));
   }
   void flush(Completion done) override { mutations_.flush(state_, std::move(done)); }
-  void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums, Bytes data,
-                    Completion done) override {
+  void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums,
+                    const Buffer& data, Completion done) override {
     mutations_.write_blocks(state_, runs, checksums, data, std::move(done));
   }
   void write_damaged_block(BlockIndex block, Sequence version, Completion done) override {

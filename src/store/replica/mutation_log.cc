@@ -8,6 +8,12 @@ namespace {
 // Per replica, and several times what an owner keeps in flight.
 constexpr size_t kMaxThrottledCount = 8192;
 
+struct Fill {
+  std::vector<BlockRun> runs;
+  std::vector<uint32_t> checksums;
+  bool is_verified = false;
+};
+
 }  // namespace
 
 void MutationLog::record(ReplicaState& state, const LogEntry& entry,
@@ -111,7 +117,7 @@ void MutationLog::flush(ReplicaState& state, Replica::Completion done) {
 }
 
 void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> runs,
-                               std::span<const uint32_t> checksums, Bytes data,
+                               std::span<const uint32_t> checksums, const Buffer& data,
                                Replica::Completion done) {
   const ReplicaKey key = state.get_key();
   const bool can_catch_up = state.get_coverage().get_complete_through() != Sequence() &&
@@ -119,9 +125,10 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
   const bool is_space_low = (segments_.is_nearly_full() && !can_catch_up) ||
                             segments_.is_free_space_below(SpaceLevel::kNoFills) ||
                             is_file_system_full();
-  const IoError error =
-      !data.empty() && is_space_low ? IoError::kNoSpace : admit_record(checksums, data);
-  if (error != IoError::kNone || data.empty()) {
+  const IoError error = !checksums.empty() && is_space_low
+                            ? IoError::kNoSpace
+                            : admit_blocks(checksums.size(), data.bytes());
+  if (error != IoError::kNone || checksums.empty()) {
     if (error == IoError::kNone) record_runs(state, runs, {}, {});
     device_.defer([this, key, error, done = std::move(done)]() mutable {
       error == IoError::kNone ? finish_fill(key, std::move(done))
@@ -131,19 +138,22 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
   }
   device_.get_activity().filled_bytes += data.size();
   trigger_.add_work(checksums.size());
+  const auto fill = std::make_shared<Fill>(
+      Fill{{runs.begin(), runs.end()}, {checksums.begin(), checksums.end()}});
+  // Nothing refers to the written blocks before record_runs(), so damaged ones are only garbage.
   extent_writer_.write_blocks(
-      key, Buffer::copy_from(data),
-      [this, key, runs = std::vector(runs.begin(), runs.end()),
-       checksums = std::vector(checksums.begin(), checksums.end()),
-       done = std::move(done)](const ExtentWriter::Addresses& addresses) mutable {
-        finish_fill(key, [this, key, runs = std::move(runs), checksums = std::move(checksums),
-                          addresses, done = std::move(done)](IoError error) mutable {
-          if (error == IoError::kNone)
-            record_runs(*replicas_.find_replica(key), runs, checksums, addresses);
-          extent_writer_.release_blocks(addresses);
-          done(replicas_.check_replica(key));
-        });
-      });
+      key, data,
+      [this, key, fill, done = std::move(done)](const ExtentWriter::Addresses& addresses) mutable {
+        finish_fill(
+            key, [this, key, fill, addresses, done = std::move(done)](IoError error) mutable {
+              if (error == IoError::kNone && !fill->is_verified) error = IoError::kDamaged;
+              if (error == IoError::kNone)
+                record_runs(*replicas_.find_replica(key), fill->runs, fill->checksums, addresses);
+              extent_writer_.release_blocks(addresses);
+              done(replicas_.check_replica(key, error));
+            });
+      },
+      [fill, data] { fill->is_verified = verify_blocks(fill->checksums, data.bytes()); });
 }
 
 // The block is stored as zeros with a checksum that does not match them.
@@ -223,11 +233,16 @@ uint64_t MutationLog::get_append_window_bytes() const {
   return is_margin_used ? 0 : segments_.get_append_window_blocks() * kBlockBytes;
 }
 
-IoError MutationLog::admit_record(std::span<const uint32_t> checksums, Bytes data) const {
-  REMORA_CHECK_LE(checksums.size(), kMaxTransferBlocks);
-  REMORA_CHECK_EQ(data.size(), checksums.size() * kBlockBytes);
+IoError MutationLog::admit_blocks(size_t block_count, Bytes data) const {
+  REMORA_CHECK_LE(block_count, kMaxTransferBlocks);
+  REMORA_CHECK_EQ(data.size(), block_count * kBlockBytes);
   if (!data.empty() && !has_space_for_data(kMinReservedSegments)) return IoError::kNoSpace;
-  if (!log_.can_accept_records()) return IoError::kQueueFull;
+  return log_.can_accept_records() ? IoError::kNone : IoError::kQueueFull;
+}
+
+IoError MutationLog::admit_record(std::span<const uint32_t> checksums, Bytes data) const {
+  if (const IoError error = admit_blocks(checksums.size(), data); error != IoError::kNone)
+    return error;
   // Recovery would take a wrong checksum for a torn write, and drop acknowledged records.
   return verify_blocks(checksums, data) ? IoError::kNone : IoError::kDamaged;
 }

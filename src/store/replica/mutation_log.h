@@ -33,7 +33,8 @@ class MutationLog {
   IoError rewrite_tail_record(ReplicaState& state, const RecordHeader& header, Bytes data);
   void flush(ReplicaState& state, Replica::Completion done);
   void write_blocks(ReplicaState& state, std::span<const BlockRun> runs,
-                    std::span<const uint32_t> checksums, Bytes data, Replica::Completion done);
+                    std::span<const uint32_t> checksums, const Buffer& data,
+                    Replica::Completion done);
   void write_damaged_block(ReplicaState& state, BlockIndex block, Sequence version,
                            Replica::Completion done);
   void add_coverage(ReplicaState& state, ChunkIndex begin_chunk, ChunkIndex end_chunk,
@@ -54,6 +55,8 @@ class MutationLog {
   // On a full file system, a thin store must have `min_reserved_count` reserved segments.
   bool has_space_for_data(uint64_t min_reserved_count) const;
   IoError write_tail_record(ReplicaState& state, const RecordView& view);
+  IoError admit_blocks(size_t block_count, Bytes data) const;
+  // Also verifies `data`.
   IoError admit_record(std::span<const uint32_t> checksums, Bytes data) const;
   void log_pending_commit(ReplicaState& state);
   void apply_record(ReplicaState& state, const LogRecord& record);
