@@ -9,6 +9,8 @@
 namespace remora {
 namespace {
 
+constexpr uint64_t kMaxBytesInFlight = kMaxTransferBlocks * kBlockBytes;
+
 class ThreadRing {
  public:
   ThreadRing() = default;
@@ -35,9 +37,10 @@ template <class SystemCall>
 int transfer_extents(SystemCall call, int descriptor, std::span<const Disk::Extent> extents) {
   for (const auto& [offset_bytes, buffer] : extents) {
     for (size_t done_bytes = 0; done_bytes < buffer.size();) {
-      const ssize_t result = TEMP_FAILURE_RETRY(
-          call(descriptor, buffer.data() + done_bytes, buffer.size() - done_bytes,
-               static_cast<off_t>(offset_bytes + done_bytes)));
+      const ssize_t result =
+          TEMP_FAILURE_RETRY(call(descriptor, buffer.data() + done_bytes,
+                                  std::min(buffer.size() - done_bytes, kMaxBytesInFlight),
+                                  static_cast<off_t>(offset_bytes + done_bytes)));
       // Transferring nothing means that the file was truncated.
       if (result <= 0) return result == 0 ? ENODATA : errno;
       done_bytes += result;
@@ -46,17 +49,7 @@ int transfer_extents(SystemCall call, int descriptor, std::span<const Disk::Exte
   return 0;
 }
 
-}  // namespace
-
-int write_extents(int descriptor, std::span<const Disk::Extent> extents) {
-  return transfer_extents(pwrite, descriptor, extents);
-}
-
-int read_extents_serially(int descriptor, std::span<const Disk::Extent> extents) {
-  return transfer_extents(pread, descriptor, extents);
-}
-
-int read_extents_concurrently(int descriptor, std::span<const Disk::Extent> extents) {
+int read_through_ring(int descriptor, std::span<const Disk::Extent> extents) {
   REMORA_CHECK_LE(extents.size(), kMaxTransferBlocks);
   thread_local ThreadRing thread_ring;
   io_uring* const ring = extents.size() > 1 ? thread_ring.open_ring() : nullptr;
@@ -85,6 +78,28 @@ int read_extents_concurrently(int descriptor, std::span<const Disk::Extent> exte
   }
   io_uring_cq_advance(ring, extents.size());
   return error_number;
+}
+
+}  // namespace
+
+int write_extents(int descriptor, std::span<const Disk::Extent> extents) {
+  return transfer_extents(pwrite, descriptor, extents);
+}
+
+int read_extents_serially(int descriptor, std::span<const Disk::Extent> extents) {
+  return transfer_extents(pread, descriptor, extents);
+}
+
+int read_extents_concurrently(int descriptor, std::span<const Disk::Extent> extents) {
+  while (!extents.empty()) {
+    size_t count = 0;
+    for (size_t size_bytes = 0; count < extents.size() && size_bytes < kMaxBytesInFlight; ++count)
+      size_bytes += extents[count].buffer.size();
+    if (const int error_number = read_through_ring(descriptor, extents.first(count)))
+      return error_number;
+    extents = extents.subspan(count);
+  }
+  return 0;
 }
 
 }  // namespace remora

@@ -14,7 +14,7 @@ constexpr bool is_transient_ring_error(int error_number) {
 }
 
 // These block until every extent is transferred or one has failed, and return zero or its errno.
-// Any thread may call them.
+// Any thread may call them. A guest's request waits for at most about kMaxTransferBlocks of them.
 int write_extents(int descriptor, std::span<const Disk::Extent> extents);
 int read_extents_serially(int descriptor, std::span<const Disk::Extent> extents);
 // Uses an io_uring of the calling thread, which wakes once for up to kMaxTransferBlocks reads.

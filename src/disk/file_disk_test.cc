@@ -104,6 +104,39 @@ TEST_P(FileDiskTest, KeepsMoreWritesThanRingHoldsAcrossReopening) {
   }
 }
 
+TEST_P(FileDiskTest, BulkTransferRunsItsTaskOnAnotherThreadAfterAllExtents) {
+  constexpr uint64_t kBlockCount = (3 * kMaxTransferBlocks) + 1;
+  const Buffer written(kBlockCount * kBlockBytes);
+  const Buffer read(written.size());
+  std::vector<Disk::Extent> extents;
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    copy_bytes(make_block(index + 1).bytes(), written.data() + (index * kBlockBytes));
+    extents.push_back({(index + 1) * kBlockBytes, read.slice(index * kBlockBytes, kBlockBytes)});
+  }
+  int task_count = 0;
+  const auto count_task = [&, loop_thread_id = gettid()] {
+    EXPECT_NE(gettid(), loop_thread_id);
+    ++task_count;
+  };
+  disk->transfer_in_bulk({true, {{kBlockBytes, written}}, count_task}, expect_result());
+  wait_for_results();
+  const auto compare_blocks = [&] {
+    EXPECT_TRUE(std::ranges::equal(read.bytes(), written.bytes()));
+    count_task();
+  };
+  disk->transfer_in_bulk({false, extents, compare_blocks}, expect_result());
+  wait_for_results();
+  EXPECT_EQ(task_count, 2);
+}
+
+TEST_P(FileDiskTest, BulkReadOfATruncatedFileFailsWithoutItsTask) {
+  ASSERT_EQ(truncate(path.c_str(), 2 * kBlockBytes), 0);
+  disk->transfer_in_bulk(
+      {false, {{0, make_block(1)}, {kBlockBytes, Buffer(2 * kBlockBytes)}}, [] { ADD_FAILURE(); }},
+      expect_result(IoError::kDeviceFailed));
+  wait_for_results();
+}
+
 TEST_P(FileDiskTest, DeallocationFreesAndZeroesRange) {
   write_blocks(64);
   wait_for_results();

@@ -105,9 +105,7 @@ class RingDisk final : public Disk, private Reactor::DescriptorHandler {
   // Not io_uring's workers, which all rings of a thread share. Destroyed first: they use `slots_`.
   WorkerPool workers_{"disk", /*max_thread_count=*/16, WorkerPool::Priority::kElevated};
   // Separate, so that a guest's request never waits for a copy's.
-  WorkerPool bulk_workers_{
-      "disk-bulk", /*max_thread_count=*/16,
-      getenv("XRT") ? WorkerPool::Priority::kElevated : WorkerPool::Priority::kNormal};
+  WorkerPool bulk_workers_{"disk-bulk", /*max_thread_count=*/16};
 };
 
 }  // namespace remora

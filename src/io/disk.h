@@ -29,7 +29,7 @@ class Disk {
   };
   struct BulkTransfer {
     bool is_write = false;        // It is then volatile, and has one extent.
-    std::vector<Extent> extents;  // 1 to kMaxTransferBlocks.
+    std::vector<Extent> extents;  // Not empty.
     // Runs if all extents were transferred. It may run on another thread, until the disk is
     // destroyed, so it must own everything that it accesses.
     std::function<void()> task;
@@ -42,6 +42,7 @@ class Disk {
   virtual void write(uint64_t offset_bytes, Buffer buffer, Durability durability,
                      Completion done) = 0;
   // For copies: a disk may spare its event loop the system calls and the task, and take longer.
+  // It then has about kMaxTransferBlocks of the transfer in flight at a time.
   // After a failed read, only read() shows which extent is unreadable.
   virtual void transfer_in_bulk(BulkTransfer transfer, Completion done);
   // Makes every operation durable that completed before this call.

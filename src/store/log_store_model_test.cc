@@ -425,8 +425,7 @@ class ModelRun {
     ASSERT_EQ(error, history.current.exists ? IoError::kNone : IoError::kDeleted);
     for (size_t index = 0; index < data.versions.size(); ++index) {
       EXPECT_GE(data.versions[index], min_versions[index]);
-      EXPECT_NE(((data.stored_mask >> index) & 1U) != 0,
-                ReplicaModel::is_zero_version(data.versions[index]));
+      EXPECT_NE(data.stored_mask[index], ReplicaModel::is_zero_version(data.versions[index]));
     }
     if (error == IoError::kNone) expect_valid_contents(history.id, blocks, data);
   }

@@ -253,7 +253,7 @@ TEST_F(RocksDbStoreTest, KeepsPatchedPagesAcrossCompactions) {
                         const Sequence initial((block.value() / kMaxTransferBlocks) + 1);
                         EXPECT_EQ(data.versions[0], versions.emplace(block, initial).first->second);
                         expect_valid_contents(kReplicaId, blocks, data);
-                        live_bytes += data.stored_mask * kBlockBytes;
+                        live_bytes += data.stored_mask.count() * kBlockBytes;
                       });
     reactor->run();
   }

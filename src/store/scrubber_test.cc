@@ -95,6 +95,42 @@ TEST_F(BitRotTest, OnlyCurrentOrNewerVersionClearsDamage) {
   EXPECT_TRUE(get_replica().get_damaged_blocks().empty());
 }
 
+TEST_F(BitRotTest, FillWithAWrongChecksumMergesNothing) {
+  const BlockRun run{BlockIndex(100), kMaxSliceBlocks, Sequence(1)};
+  TestBlocks blocks;
+  blocks.add_blocks(kReplicaId, run.first_block, run.block_count, run.version);
+  blocks.data.back() ^= std::byte{1};
+  EXPECT_EQ(run_operation([&](auto done) {
+              get_replica().write_blocks({&run, 1}, blocks.checksums,
+                                         Buffer::copy_from(blocks.data), done);
+            }),
+            IoError::kDamaged);
+  EXPECT_EQ(read_block(100, run.version), IoError::kOutdated);
+}
+
+TEST_F(BitRotTest, BackgroundReadOfALargeSliceFindsDamageInItsLastBlock) {
+  ASSERT_EQ(fill(get_replica(), {BlockIndex(100), kMaxSliceBlocks, Sequence(1)}), IoError::kNone);
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  restart();
+  std::vector<BlockIndex> blocks;
+  for (uint64_t index = 0; index < kMaxSliceBlocks; ++index) blocks.emplace_back(100 + index);
+  const auto read_slice = [&] {
+    return run_operation([&](auto done) {
+      get_replica().read_blocks(blocks, Sequence(1), ReadPriority::kBackground,
+                                [&, done](IoError error, const BlockData& data) {
+                                  if (error == IoError::kNone)
+                                    expect_valid_contents(kReplicaId, blocks, data);
+                                  done(error);
+                                });
+    });
+  };
+  ASSERT_EQ(read_slice(), IoError::kNone);
+  versions[blocks.back()] = Sequence(1);
+  disk.get_image().flip_bit(find_copies(blocks.back().value()).at(0));
+  EXPECT_EQ(read_slice(), IoError::kDamaged);
+  EXPECT_EQ(get_replica().get_damaged_blocks(), BlockSet(blocks.back(), blocks.back() + 1));
+}
+
 TEST_F(BitRotTest, UnreadableSectorIsDamage) {
   disk.get_options().read_failure_probability = 1;
   EXPECT_EQ(read_block(0), IoError::kDamaged);

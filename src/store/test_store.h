@@ -44,7 +44,7 @@ inline void expect_valid_contents(ReplicaId id, std::span<const BlockIndex> bloc
                                   const BlockData& result) {
   TestBlocks expected;
   for (size_t index = 0; index < blocks.size(); ++index) {
-    if (((result.stored_mask >> index) & 1U) != 0) {
+    if (result.stored_mask[index]) {
       expected.add_blocks(id, blocks[index], 1, result.versions[index]);
     } else {
       expected.data.resize(expected.data.size() + kBlockBytes);

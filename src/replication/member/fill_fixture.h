@@ -35,10 +35,11 @@ class FillFixture : public testing::TestWithParam<uint64_t>, protected store::Te
       requests.push_back(request);
       on_request();
       const uint64_t index = request.source().replica_id() - 1;
-      process.start_timer(process.get_time() + source_delays.at(index),
-                          [this, index, request, responder = std::move(responder)]() mutable {
-                            fill_sources.at(index).serve_slice(request, std::move(responder));
-                          });
+      process.start_timer(
+          process.get_time() + source_delays.at(index),
+          [this, index, request = requests.back(), responder = std::move(responder)]() mutable {
+            fill_sources.at(index).serve_slice(request, std::move(responder));
+          });
     });
   }
 

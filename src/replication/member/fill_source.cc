@@ -1,7 +1,6 @@
 #include "replication/member/fill_source.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "proto/conversions.h"
 #include "replication/protocol/block_runs.h"
@@ -12,13 +11,14 @@ namespace remora {
 
 // Either whole chunks or a part of one chunk.
 struct FillSource::Slice {
-  // Bounds the target's work, as kMaxTransferBlocks does for data.
+  // Bounds the target's work, as `max_data_count` does for data.
   static constexpr size_t kMaxZeroRunCount = 64;
 
   rpc::Responder responder;
   Instant arrival_time;
   SequenceSet known_versions;
   BlockSet damaged_blocks;
+  size_t max_data_count = kMaxTransferBlocks;
   bool omits_data = false;
   bool accepts_damage = false;
   CopyThrottle::Priority priority{};
@@ -80,7 +80,7 @@ struct FillSource::Slice {
       if (block == first_block && run.version < first_version) continue;
       const BlockVersion data{block, run.version};
       data_versions.insert(std::ranges::upper_bound(data_versions, data), data);
-      if (data_versions.size() > kMaxTransferBlocks) limit_data(kMaxTransferBlocks);
+      if (data_versions.size() > max_data_count) limit_data(max_data_count);
     }
   }
 
@@ -129,19 +129,21 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
   Coverage::Run noted = replica_.get_coverage().get_run(get_chunk(first_block));
   const Sequence min_version =
       damaged_blocks->empty() ? known_versions->find_first_missing(Sequence(1)) : Sequence(1);
-  auto slice = std::make_unique<Slice>(
-      Slice{.responder = std::move(responder),
-            .arrival_time = throttle_.get_time(),
-            .known_versions = *std::move(known_versions),
-            .damaged_blocks = *std::move(damaged_blocks),
-            .omits_data = request.omit_data(),
-            .accepts_damage = request.accepts_damage(),
-            .priority = {request.purpose(), first_block.value() % kBlocksPerChunk != 0},
-            .noted_coverage = std::move(noted.sequences),
-            .first_block = first_block,
-            .requested_end_block = end_block,
-            .includes_history = request.includes_history(),
-            .first_version = Sequence(request.first_version())});
+  auto slice = std::make_unique<Slice>(Slice{
+      .responder = std::move(responder),
+      .arrival_time = throttle_.get_time(),
+      .known_versions = *std::move(known_versions),
+      .damaged_blocks = *std::move(damaged_blocks),
+      .max_data_count =
+          std::clamp<uint64_t>(request.max_data_block_count(), kMaxTransferBlocks, kMaxSliceBlocks),
+      .omits_data = request.omit_data(),
+      .accepts_damage = request.accepts_damage(),
+      .priority = {request.purpose(), first_block.value() % kBlocksPerChunk != 0},
+      .noted_coverage = std::move(noted.sequences),
+      .first_block = first_block,
+      .requested_end_block = end_block,
+      .includes_history = request.includes_history(),
+      .first_version = Sequence(request.first_version())});
   if (request.has_snapshot()) slice->snapshot = Sequence(request.snapshot());
   BlockSet blocks(first_block, std::min(end_block, get_first_block(noted.end_chunk)));
   blocks.remove(*skipped_blocks);
@@ -195,14 +197,15 @@ void FillSource::read_blocks(std::unique_ptr<Slice> slice) {
 }
 
 void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
-  proto::FillResponse response;
+  google::protobuf::Arena arena;
+  auto& response = *google::protobuf::Arena::CreateMessage<proto::FillResponse>(&arena);
   // A block may have been overwritten or zeroed since it was listed, so the read's version counts.
   // The data is copied only to omit a block that was zeroed.
-  const size_t data_bytes = slice.omits_data ? 0 : std::popcount(blocks.stored_mask) * kBlockBytes;
+  const size_t data_bytes = slice.omits_data ? 0 : blocks.stored_mask.count() * kBlockBytes;
   const bool needs_copy = data_bytes != 0 && data_bytes != blocks.data.size();
   const Buffer data = needs_copy ? Buffer(data_bytes) : Buffer();
   for (size_t index = 0; index < slice.data_versions.size(); ++index) {
-    const bool is_stored = (blocks.stored_mask >> index & 1) != 0;
+    const bool is_stored = blocks.stored_mask[index];
     if (blocks.versions[index] == Sequence()) continue;  // Dropped by an earlier trim.
     slice.runs.push_back({slice.data_versions[index].block, 1, blocks.versions[index], !is_stored});
     if (!is_stored) continue;
@@ -212,8 +215,10 @@ void FillSource::send_slice(Slice& slice, const BlockData& blocks) {
     }
     response.add_checksums(blocks.checksums[index]);
   }
-  std::ranges::sort(slice.runs, {},
-                    [](const BlockRun& run) { return BlockVersion{run.first_block, run.version}; });
+  const auto get_key = [](const BlockRun& run) {
+    return BlockVersion{run.first_block, run.version};
+  };
+  if (!std::ranges::is_sorted(slice.runs, {}, get_key)) std::ranges::sort(slice.runs, {}, get_key);
   for (const BlockRun& run : slice.runs) append_run(*response.mutable_runs(), run);
   if (slice.unreadable_version) {
     proto::BlockRun& damaged = *response.mutable_damaged_block();

@@ -15,12 +15,11 @@
 namespace remora {
 namespace {
 
-const size_t kMaxPassCount = getenv("XPASS") ? atoi(getenv("XPASS")) : 128;
+constexpr size_t kMaxPassCount = 32;
 constexpr int kMaxSliceRetryCount = 8;
 constexpr uint64_t kListedSpanFactor = 2;
 constexpr size_t kMaxCoverageSetCount = 8;
 constexpr Duration kHotChunksLifetime = 2s;
-constexpr uint64_t kSliceBytes = kMaxTransferBlocks * kBlockBytes;
 // Generous, because a slice waits in the source's throttle. A dead source fails its channel sooner.
 constexpr Duration kSliceTimeout = 60s;
 constexpr Duration kNoSpaceRetryDelay = 10s;
@@ -40,13 +39,14 @@ absl::StatusOr<std::vector<BlockRun>> decode_runs(const proto::FillResponse& res
     return absl::InvalidArgumentError(fmt::format("end_block={} was not requested", end_block));
   }
   std::vector<BlockRun> runs;
+  runs.reserve(response.runs_size());
   uint64_t data_block_count = 0;
   for (const proto::BlockRun& message : response.runs()) {
     REMORA_ASSIGN_OR_RETURN(const BlockRun run, decode_run(message, first_block, end_block));
     data_block_count += run.is_zero ? 0 : run.block_count;
     runs.push_back(run);
   }
-  if (data_block_count > kMaxTransferBlocks || data.size() != data_block_count * kBlockBytes ||
+  if (data_block_count > kMaxSliceBlocks || data.size() != data_block_count * kBlockBytes ||
       get_checksums(response).size() != data_block_count) {
     return absl::InvalidArgumentError("the slice's data does not match its runs and checksums");
   }
@@ -67,6 +67,7 @@ void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
   if (order.purpose() != order_.purpose()) throttle_.change_purpose(this, order.purpose());
   order_ = order;
   role_ = role;
+  cancel_requests_to_removed_sources();
   const Instant now = host_.loop.get_time();
   if (!order.hot_chunks().empty()) {
     queue_.set_hot_chunks(
@@ -79,6 +80,18 @@ void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
   last_retry_time_ = now;
   if (now >= damage_retry_time_) queue_.resume_postponed_chunks();
   schedule_pass();
+}
+
+// The owner removes a source whose device hangs. Its daemon still answers keepalives, so the
+// requests would last until kSliceTimeout.
+void FillTarget::cancel_requests_to_removed_sources() {
+  const auto& sources = order_.sources();
+  for (auto next = passes_.begin(); next != passes_.end() && !sources.empty();) {
+    const auto pass = next++;
+    if (pass->request != nullptr &&
+        std::ranges::count(sources, pass->source.replica_id(), &proto::Member::replica_id) == 0)
+      handle_reply(pass, {}, absl::UnavailableError("the owner has removed the source"), {});
+  }
 }
 
 bool FillTarget::has_space() const {
@@ -94,6 +107,12 @@ BlockSet FillTarget::find_damaged_blocks(const Pass& pass) const {
   return blocks;
 }
 
+uint64_t FillTarget::choose_slice_bytes() {
+  const Instant now = host_.loop.get_time();
+  if (sizer_.needs_sample(now)) sizer_.record_sample(now, store_.get_activity().filled_bytes);
+  return sizer_.get_block_count() * kBlockBytes;
+}
+
 void FillTarget::schedule_pass() {
   if (is_pass_scheduled_ || passes_.size() == kMaxPassCount || order_.sources().empty() ||
       !queue_.may_have_pending_chunks()) {
@@ -101,20 +120,22 @@ void FillTarget::schedule_pass() {
   }
   is_pass_scheduled_ = true;
   // The chunk is chosen after the wait, when the latest reads are known.
-  throttle_.acquire(kSliceBytes, {.purpose = order_.purpose(), .fill = this},
-                    lifetime_.guard([this] {
+  const uint64_t slice_bytes = choose_slice_bytes();
+  throttle_.acquire(slice_bytes, {.purpose = order_.purpose(), .fill = this},
+                    lifetime_.guard([this, slice_bytes] {
                       is_pass_scheduled_ = false;
-                      start_pass();
+                      start_pass(slice_bytes);
                       schedule_pass();
                     }));
 }
 
-void FillTarget::start_pass() {
+void FillTarget::start_pass(uint64_t slice_bytes) {
   FillQueue::Claim claim = order_.sources().empty() ? FillQueue::Claim() : queue_.claim_chunks();
-  if (claim.chunks.empty()) return throttle_.refund(kSliceBytes);
+  if (claim.chunks.empty()) return throttle_.refund(slice_bytes);
   const auto pass = passes_.insert(passes_.end(), {.claim = std::move(claim),
                                                    .through = Sequence(order_.through_sequence()),
-                                                   .first_source_index = choose_source_index()});
+                                                   .first_source_index = choose_source_index(),
+                                                   .slice_bytes = slice_bytes});
   start_attempt(pass);
   request_slice(pass);
 }
@@ -162,7 +183,8 @@ bool FillTarget::retry_slice(PassIterator pass) {
 }
 
 void FillTarget::acquire_slice(PassIterator pass) {
-  throttle_.acquire(kSliceBytes,
+  pass->slice_bytes = choose_slice_bytes();
+  throttle_.acquire(pass->slice_bytes,
                     {.purpose = order_.purpose(), .is_chunk_started = true, .fill = this},
                     lifetime_.guard([this, pass] { request_slice(pass); }));
 }
@@ -176,11 +198,15 @@ void FillTarget::request_slice(PassIterator pass) {
   request.set_first_block(pass->next_block.value());
   request.set_includes_history(true);
   request.set_first_version(pass->next_version.value());
+  const uint64_t max_block_count = pass->slice_bytes / kBlockBytes;
+  request.set_max_data_block_count(max_block_count);
   const ChunkSet& chunks = pass->claim.chunks;
   BlockIndex end_block = get_first_block(chunks.get_end());
-  // The source lists the whole range, although the slice ends after kMaxTransferBlocks with data.
+  // The source lists the whole range, although the slice ends after `max_block_count` with data.
   if (pass->slice_span != 0) {
-    end_block = std::min(end_block, pass->next_block + kListedSpanFactor * pass->slice_span);
+    end_block =
+        std::min(end_block, pass->next_block +
+                                kListedSpanFactor * std::max(pass->slice_span, max_block_count));
   }
   request.set_end_block(end_block.value());
   ChunkSet skipped_chunks(chunks.get_begin(), chunks.get_end());
@@ -191,17 +217,20 @@ void FillTarget::request_slice(PassIterator pass) {
       pass->is_repair_only ? SequenceSet(Sequence(1), kMaxSequence)
                            : replica_.get_coverage().get_run(chunks.get_begin()).sequences);
   *request.mutable_damaged_blocks() = encode_intervals(find_damaged_blocks(*pass));
+  pass->request = std::make_unique<Lifetime>();
   host_.share_channel(pass->source, rpc::TrafficClass::kCopy)
       ->call_raw(rpc::kFill, {view_text(request.SerializeAsString())}, kSliceTimeout,
-                 lifetime_.guard([this, pass, request_time = host_.loop.get_time()](
-                                     const absl::Status& status, rpc::Payload reply) {
+                 pass->request->guard([this, pass, request_time = host_.loop.get_time()](
+                                          const absl::Status& status, rpc::Payload reply) {
                    handle_reply(pass, request_time, status, reply);
                  }));
 }
 
 void FillTarget::handle_reply(PassIterator pass, Instant request_time, absl::Status status,
                               rpc::Payload reply) {
-  if (reply.data.size() < kSliceBytes) throttle_.refund(kSliceBytes - reply.data.size());
+  pass->request.reset();
+  if (reply.data.size() < pass->slice_bytes)
+    throttle_.refund(pass->slice_bytes - reply.data.size());
   google::protobuf::Arena arena;
   auto& response = *google::protobuf::Arena::CreateMessage<proto::FillResponse>(&arena);
   if (status.ok() &&
@@ -254,11 +283,12 @@ absl::Status FillTarget::store_slice(PassIterator pass, const proto::FillRespons
   pass->source_coverage.intersect(*coverage);
   const bool is_whole_claim = pass->next_block == get_first_block(pass->claim.chunks.get_begin()) &&
                               end_block == max_end_block;
-  if (is_whole_claim && data.size() < kSliceBytes) queue_.enlarge_claims(pass->claim);
+  if (is_whole_claim && data.size() < pass->slice_bytes) queue_.enlarge_claims(pass->claim);
   queue_.truncate_claim(pass->claim, get_chunk(end_block - 1) + 1);
   schedule_pass();
   pass->data_chunk_count = std::max(pass->data_chunk_count, count_data_chunks(*runs));
   totals_.byte_count += data.size();
+  totals_.zero_run_bytes += std::ranges::count_if(*runs, &BlockRun::is_zero) * sizeof(BlockRun);
   if (runs->empty()) {
     advance_pass(pass, end_block);
   } else {
@@ -300,7 +330,7 @@ void FillTarget::advance_pass(PassIterator pass, BlockIndex end_block) {
   if (pass->unreadable_block) return record_unreadable_block(pass, end_block);
   pass->next_version = pass->slice_next_version;
   if (pass->next_version == Sequence()) {
-    pass->slice_span = std::max(end_block - pass->next_block, kMaxTransferBlocks);
+    pass->slice_span = end_block - pass->next_block;
     pass->next_block = end_block;
   }
   pass->slice_retry_count = kMaxSliceRetryCount;

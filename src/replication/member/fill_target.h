@@ -1,10 +1,12 @@
 #pragma once
 
 #include <list>
+#include <memory>
 
 #include "proto/peer.pb.h"
 #include "replication/member/copy_throttle.h"
 #include "replication/member/fill_queue.h"
+#include "replication/member/slice_sizer.h"
 #include "replication/protocol/host_context.h"
 #include "store/contract/store.h"
 
@@ -12,7 +14,8 @@ namespace remora {
 
 struct FillTotals {
   uint64_t byte_count = 0;
-  uint64_t chunk_count = 0;  // Passes over a chunk that copied data.
+  uint64_t chunk_count = 0;     // Passes over a chunk that copied data.
+  uint64_t zero_run_bytes = 0;  // Of the runs that have described zeroed blocks.
 };
 
 // Copies the blocks that one replica lacks from other members: relocation, repair and catch-up.
@@ -43,6 +46,8 @@ class FillTarget {
     int round_count = 1;        // Over the sources. The second one accepts blocks without data.
     proto::Member source;
     BlockIndex next_block;
+    uint64_t slice_bytes = 0;             // Acquired from the throttle for the current slice.
+    std::unique_ptr<Lifetime> request{};  // Guards the reply, and exists while that is awaited.
     uint64_t slice_span = 0;      // The blocks from the start to the end of the previous slice.
     Sequence next_version;        // Of `next_block`, if slices have brought its lower ones.
     Sequence slice_next_version;  // Replaces it once the current slice is stored.
@@ -56,8 +61,10 @@ class FillTarget {
 
   bool has_space() const;
   BlockSet find_damaged_blocks(const Pass& pass) const;
+  void cancel_requests_to_removed_sources();
+  uint64_t choose_slice_bytes();
   void schedule_pass();
-  void start_pass();
+  void start_pass(uint64_t slice_bytes);
   uint64_t choose_source_index();
   void start_attempt(PassIterator pass);
   // Returns false for an attempt's first slice, and if no retry remains.
@@ -80,6 +87,7 @@ class FillTarget {
   proto::FillOrder order_;
   proto::Role role_ = proto::ROLE_INCOMING;
   FillQueue queue_;
+  SliceSizer sizer_;
   Instant hot_chunks_expiry_time_ = Instant::min();
   Instant last_retry_time_ = Instant::min();
   Instant damage_retry_time_ = Instant::min();

@@ -73,6 +73,34 @@ TEST_P(FillTest, FasterSourceServesMostSlices) {
   EXPECT_LT(slow_count, requests.size() / 4);
 }
 
+TEST_P(FillTest, SlicesGrowWithTheRateUnlessTheSourceIgnoresTheirSize) {
+  for (uint64_t block = 0; block < 16 * kBlocksPerChunk; block += kMaxSliceBlocks)
+    write_to_sources(BlockIndex(block), kMaxSliceBlocks);
+  uint32_t max_block_count = 0;
+  on_request = [&] {
+    max_block_count = std::max(max_block_count, requests.back().max_data_block_count());
+    // As release 0.5.0 does.
+    if (requests.back().source().replica_id() == 2) requests.back().clear_max_data_block_count();
+  };
+  run_fill();
+  EXPECT_GT(max_block_count, kMaxTransferBlocks);
+}
+
+TEST_P(FillTest, SlicesOfAHungSourceMoveOnceTheOrderOmitsIt) {
+  for (ChunkIndex chunk; chunk < ChunkIndex(8); ++chunk)
+    write_to_sources(get_first_block(chunk), kMaxTransferBlocks);
+  source_delays[1] = 1h;
+  fill->set_order(order, proto::ROLE_FULL);
+  scheduler.run_for(1s);
+  ASSERT_LT(target->get_coverage().get_complete_through(), kOrderedSequence);
+  order.mutable_sources()->RemoveLast();
+  for (int heartbeat_count = 0; heartbeat_count < 4; ++heartbeat_count) {
+    fill->set_order(order, proto::ROLE_FULL);
+    scheduler.run_for(250ms);
+  }
+  EXPECT_EQ(target->get_coverage().get_complete_through(), kOrderedSequence);
+}
+
 TEST_P(FillTest, MissedReadsGoFirstAndThenHotChunks) {
   for (const uint64_t chunk : {10, 20, 30, 40}) {
     write_to_sources(get_first_block(ChunkIndex(chunk)), kMaxTransferBlocks);

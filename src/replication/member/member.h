@@ -43,7 +43,10 @@ class Member {
 
   const ReplicaInfo& get_info() const { return replica_.get_info(); }
   uint64_t estimate_live_bytes() const { return replica_.estimate_live_bytes(); }
-  uint64_t get_filled_bytes() const { return fill_target_.get_totals().byte_count; }
+  // The placement service takes a change for progress, which a copy of zeroed ranges also makes.
+  uint64_t get_filled_bytes() const {
+    return fill_target_.get_totals().byte_count + fill_target_.get_totals().zero_run_bytes;
+  }
   uint64_t get_requests_per_second() const {
     return request_rate_.get_requests_per_second(context_.host.loop.get_time());
   }

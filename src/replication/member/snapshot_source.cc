@@ -24,8 +24,8 @@ void read_data(Replica& replica, Sequence snapshot, const ReadQuery& query,
         response.set_end_block(first_block.value() + result.versions.size());
         for (size_t index = 0; index < result.versions.size(); ++index) {
           if (result.versions[index] == Sequence()) continue;
-          append_run(*response.mutable_runs(), {first_block + index, 1, result.versions[index],
-                                                (result.stored_mask >> index & 1) == 0});
+          append_run(*response.mutable_runs(),
+                     {first_block + index, 1, result.versions[index], !result.stored_mask[index]});
         }
         responder.reply(response, result.data);
       });

@@ -27,6 +27,7 @@
 //    its version is at least Coverage::find_last_gap(chunk, snapshot).
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <span>
@@ -43,6 +44,10 @@
 #include "store/contract/snapshot_set.h"
 
 namespace remora {
+
+// The most blocks of one read or write_blocks(). A write of this size opens at most two segments.
+inline constexpr uint64_t kMaxSliceBlocks = 4 * kMaxTransferBlocks;
+using BlockMask = std::bitset<kMaxSliceBlocks>;
 
 // Consecutive blocks that one record wrote.
 struct BlockRun {
@@ -69,7 +74,7 @@ struct BlockData {
   Bytes data;  // All requested blocks in order. Zeroed and unwritten blocks are zeros.
   std::span<const Sequence> versions;   // One per block; zero if it was never written.
   std::span<const uint32_t> checksums;  // One per block; zero if it has no stored data.
-  uint64_t stored_mask = 0;             // Bit i is set if block i has stored data.
+  BlockMask stored_mask{};              // Bit i is set if block i has stored data.
   std::span<const Buffer> buffers{};    // One with `data`. The receiver may keep a reference.
 };
 
@@ -169,7 +174,7 @@ class Replica {
   // Reads a tail record and verifies it. Fails with kOutdated if the tail does not have it.
   virtual void read_tail(Epoch epoch, Sequence sequence,
                          Callback<void(IoError, const RecordView&)> done) = 0;
-  // Reads and verifies up to kMaxTransferBlocks blocks, in ascending order, each at least as new as
+  // Reads and verifies up to kMaxSliceBlocks blocks, in ascending order, each at least as new as
   // at the call. That includes committed blocks that are not yet durable here. Fails with
   // kOutdated, before reading data, if a version is below `min_version`.
   virtual void read_blocks(std::span<const BlockIndex> blocks, Sequence min_version,
@@ -197,7 +202,7 @@ class Replica {
   // higher one of its interval. The prefix may end at any block.
   virtual void list_versions(const BlockSet& blocks, Sequence min_version,
                              Callback<void(IoError, BlockListing)> done) = 0;
-  // For each of up to kMaxTransferBlocks `versions`, in ascending order, reads the block's highest
+  // For each of up to kMaxSliceBlocks `versions`, in ascending order, reads the block's highest
   // version in the same interval. A block may occur repeatedly. Fails with kOutdated if that
   // version is below the requested one, as after a trim.
   virtual void read_versions(std::span<const BlockVersion> versions, ReadPriority priority,
@@ -205,7 +210,7 @@ class Replica {
 
   // Merges committed blocks from a fill: in each interval a higher version wins, and an equal
   // version replaces a damaged one. Runs may overlap, in any order. `checksums` and `data` hold the
-  // at most kMaxTransferBlocks blocks of the non-zero runs. The store keeps a reference to `data`,
+  // at most kMaxSliceBlocks blocks of the non-zero runs. The store keeps a reference to `data`,
   // which must not change. The blocks are visible when `done` runs. If one does not match its
   // checksum, none is merged, and the result is kDamaged.
   virtual void write_blocks(std::span<const BlockRun> runs, std::span<const uint32_t> checksums,

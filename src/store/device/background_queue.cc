@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace remora::store {
+namespace {
+
+uint64_t get_cost_bytes(uint64_t size_bytes) {
+  return std::clamp(size_bytes, BackgroundQueue::kMinCostBytes, BackgroundQueue::kMaxCostBytes);
+}
+
+}  // namespace
 
 void BackgroundQueue::submit_request(uint64_t size_bytes, Callback<void()> start) {
   waiting_.push_back({size_bytes, loop_.get_time(), std::move(start)});
@@ -10,7 +17,7 @@ void BackgroundQueue::submit_request(uint64_t size_bytes, Callback<void()> start
 }
 
 void BackgroundQueue::finish_request(uint64_t size_bytes) {
-  cost_in_flight_bytes_ -= std::max(size_bytes, kMinCostBytes);
+  cost_in_flight_bytes_ -= get_cost_bytes(size_bytes);
   start_requests();
 }
 
@@ -20,11 +27,12 @@ void BackgroundQueue::start_requests() {
     const Duration wait = now - waiting_.front().submit_time;
     const uint64_t window_bytes =
         kMinCostBytes + std::max(kMinCostBytes * (wait / kGrowthInterval),
-                                 waiting_.front().size_bytes * (wait / kRequestGrowthInterval));
+                                 std::min(waiting_.front().size_bytes, kMaxCostBytes) *
+                                     (wait / kRequestGrowthInterval));
     if (now < idle_time_ && cost_in_flight_bytes_ >= window_bytes + extra_window_bytes_) return;
     Request request = std::move(waiting_.front());
     waiting_.pop_front();
-    cost_in_flight_bytes_ += std::max(request.size_bytes, kMinCostBytes);
+    cost_in_flight_bytes_ += get_cost_bytes(request.size_bytes);
     request.start();
   }
 }

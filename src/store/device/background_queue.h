@@ -7,7 +7,7 @@
 
 namespace remora::store {
 
-// Admits the writes of fills and the requests of cleaning and the scrub, which yield to those of
+// Admits the requests of fills, cleaning and the scrub, which yield to those of
 // guests.
 //
 // A device serves requests roughly in order, so a guest's request waits for all background requests
@@ -17,6 +17,8 @@ class BackgroundQueue {
  public:
   // A smaller request costs the device about as much. It is also the initial window.
   static constexpr uint64_t kMinCostBytes = 32 * kKiB;
+  // A larger request is a Disk::BulkTransfer, of which only this much is in flight.
+  static constexpr uint64_t kMaxCostBytes = kMaxTransferBlocks * kBlockBytes;
   // Each such wait adds kMinCostBytes to the window.
   static constexpr Duration kGrowthInterval = 4ms;
   // If that is more, each such wait adds the size of the request.

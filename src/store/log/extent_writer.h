@@ -22,7 +22,7 @@ class ExtentWriter {
                CheckpointTrigger& trigger)
       : device_(device), geometry_(geometry), segments_(segments), trigger_(trigger) {}
 
-  // Writes 1 to kMaxTransferBlocks blocks, for which a segment must be free. `done` receives the
+  // Writes 1 to kMaxSliceBlocks blocks, for which enough segments must be free. `done` receives the
   // address of each, and passes them to release_blocks() once the block map has them.
   // `task` is optional, and that of a Disk::BulkTransfer.
   void write_blocks(ReplicaKey replica_key, const Buffer& data,

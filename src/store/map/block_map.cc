@@ -101,10 +101,15 @@ void BlockMap::load_group(GroupIndex index, const ChunkGroup& group) {
 }
 
 void BlockMap::put_block(BlockIndex block, const BlockEntry& entry) {
-  page_versions_.raise_bounds(groups_[get_group(get_chunk(block))], get_chunk(block),
-                              get_page_bit(get_page(block)), entry.version);
-  raise_max_version(get_chunk(block), entry.version);
-  BlockEntry& current = active_->blocks[block];
+  const ChunkIndex chunk = get_chunk(block);
+  ChunkGroup& group = groups_[get_group(chunk)];
+  page_versions_.raise_bounds(group, chunk, get_page_bit(get_page(block)), entry.version);
+  Sequence& max_version = group.find_or_add_summary(get_group_offset(chunk)).max_version;
+  max_version = std::max(max_version, entry.version);
+  // Fills and large writes put ascending blocks, for which the hint saves the search.
+  last_put_ =
+      active_->blocks.try_emplace(last_put_ ? std::next(*last_put_) : active_->blocks.end(), block);
+  BlockEntry& current = (*last_put_)->second;
   if (!snapshots_.empty()) retain_block(block, current, entry);
   merge_entry(current, entry);
   if (entry.has_data()) data_chunks_.add(get_chunk(block));
@@ -183,6 +188,7 @@ uint64_t BlockMap::zero_in_chunk(BlockIndex first_block, BlockIndex end_block, S
 
 uint64_t BlockMap::drop_chunk(ChunkIndex chunk) {
   ++drop_count_;
+  last_put_.reset();
   const uint64_t block_count = active_->blocks.size();
   active_->blocks.erase(active_->blocks.lower_bound(get_first_block(chunk)),
                         active_->blocks.lower_bound(get_first_block(chunk + 1)));
@@ -232,9 +238,17 @@ bool BlockMap::is_loaded(BlockIndex block) const {
 }
 
 std::vector<PageId> BlockMap::find_pages_to_load(std::span<const BlockIndex> blocks) const {
-  if (std::ranges::all_of(blocks, [&](BlockIndex block) { return is_loaded(block); })) return {};
+  const auto is_first_in_page = [&](const BlockIndex& block) {
+    return &block == blocks.data() || get_page(block) != get_page(*std::prev(&block));
+  };
+  if (std::ranges::all_of(blocks, [&](const BlockIndex& block) {
+        return !is_first_in_page(block) || is_loaded(block);
+      }))
+    return {};
   std::vector<PageId> ids;
-  for (const BlockIndex block : blocks) std::ranges::copy(find_pages(block), back_inserter(ids));
+  for (const BlockIndex& block : blocks) {
+    if (is_first_in_page(block)) std::ranges::copy(find_pages(block), back_inserter(ids));
+  }
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   return ids;
@@ -244,6 +258,17 @@ BlockEntry BlockMap::get_entry(BlockIndex block) const {
   BlockEntry entry;
   look_up_entries(block, std::span(&entry, 1));
   return entry;
+}
+
+void BlockMap::look_up_blocks(std::span<const BlockIndex> blocks,
+                              std::span<BlockEntry> entries) const {
+  for (size_t begin = 0, end = 1; begin < blocks.size(); ++end) {
+    if (end < blocks.size() && blocks[end] == blocks[end - 1] + 1 &&
+        get_page_offset(blocks[end]) != 0)
+      continue;
+    look_up_entries(blocks[begin], entries.subspan(begin, end - begin));
+    begin = end;
+  }
 }
 
 Page BlockMap::get_page_entries(PageIndex index) const {
@@ -272,6 +297,7 @@ void BlockMap::apply_unmerged_changes(ChunkIndex chunk, VersionRuns& runs) const
 const MapDelta& BlockMap::freeze_delta() {
   REMORA_CHECK(frozen_->blocks.empty() && frozen_->moves.empty() && frozen_->chunks.empty());
   std::swap(active_, frozen_);
+  last_put_.reset();
   is_frozen_delta_merged_ = false;
   return *frozen_;
 }

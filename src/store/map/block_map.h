@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/chunk_bitmap.h"
@@ -55,8 +56,10 @@ class BlockMap {
   // Returns nothing if all `blocks` are loaded. Otherwise returns every page that they need, since
   // the cached ones may be evicted during the load.
   std::vector<PageId> find_pages_to_load(std::span<const BlockIndex> blocks) const;
-  // These two require that the block, or one of the page's, is loaded.
+  // These three require that the blocks, or one of the page's, are loaded.
   BlockEntry get_entry(BlockIndex block) const;
+  // Sets the empty `entries` to those of the ascending `blocks`.
+  void look_up_blocks(std::span<const BlockIndex> blocks, std::span<BlockEntry> entries) const;
   Page get_page_entries(PageIndex index) const;
 
   // Returns the pages of `chunk`, with its zero page, that may have a current or retained version
@@ -101,6 +104,8 @@ class BlockMap {
   PageCache& cache_;
   std::unique_ptr<MapDelta> active_;
   std::unique_ptr<MapDelta> frozen_;
+  // The element that put_block() last inserted into `active_->blocks`, unless that has changed.
+  std::optional<decltype(MapDelta::blocks)::iterator> last_put_;
   // A cached page is valid only while its bit of `page_mask` is set.
   absl::btree_map<GroupIndex, ChunkGroup> groups_;  // None is empty.
   PageVersions page_versions_;

@@ -9,14 +9,15 @@ namespace {
 
 // Reading this many unneeded blocks costs less than another request.
 constexpr uint64_t kMaxGapBlocks = 4;
+static_assert(kMaxSliceBlocks <= UINT8_MAX, "an index into a read is a uint8_t");
 
 // Bit i is set if block i of `data` does not match `entries[i]`.
-uint64_t find_damaged_blocks(std::span<const BlockEntry> entries, Bytes data) {
-  uint64_t damaged_mask = 0;
+BlockMask find_damaged_blocks(std::span<const BlockEntry> entries, Bytes data) {
+  BlockMask damaged_mask{};
   for (size_t index = 0; index < entries.size(); ++index) {
     if (entries[index].has_data() &&
         compute_checksum(data.subspan(index * kBlockBytes, kBlockBytes)) != entries[index].checksum)
-      damaged_mask |= 1ULL << index;
+      damaged_mask.set(index);
   }
   return damaged_mask;
 }
@@ -27,7 +28,7 @@ struct BulkRead {
   Buffer buffer;
   // The blocks that are read elsewhere, each with its index in `buffer`.
   std::vector<std::pair<Buffer, uint8_t>> staged_blocks{};
-  uint64_t damaged_mask = 0;
+  BlockMask damaged_mask{};
 
   void verify_blocks() {
     for (const auto& [block, index] : staged_blocks)
@@ -55,7 +56,8 @@ void BlockReader::read_snapshot_blocks(ReplicaState& state, Sequence snapshot,
 void BlockReader::read_versions(ReplicaState& state, std::span<const BlockVersion> versions,
                                 ReadPriority priority, ReadCallback done) {
   const auto read = add_read(state, std::move(done));
-  absl::InlinedVector<BlockIndex, kMaxTransferBlocks> blocks;
+  absl::InlinedVector<BlockIndex, kMaxSliceBlocks> blocks;
+  read->sequences.reserve(versions.size());
   for (const auto& [block, version] : versions) {
     blocks.push_back(block);
     read->sequences.push_back(version);
@@ -66,7 +68,7 @@ void BlockReader::read_versions(ReplicaState& state, std::span<const BlockVersio
 void BlockReader::start_read(ReplicaState& state, ReadIterator read,
                              std::span<const BlockIndex> blocks, Sequence min_version,
                              ReadPriority priority) {
-  REMORA_CHECK_LE(blocks.size(), kMaxTransferBlocks);
+  REMORA_CHECK_LE(blocks.size(), kMaxSliceBlocks);
   REMORA_CHECK(blocks.empty() || get_chunk(blocks.back()).value() < state.get_info().chunk_count);
   read->priority = priority;
   read->blocks.assign(blocks.begin(), blocks.end());
@@ -80,8 +82,8 @@ void BlockReader::look_up_entries(ReadIterator read, Sequence min_version, uint6
                             fail_read(read, error);
                             return;
                           }
-                          for (const BlockIndex block : read->blocks)
-                            read->entries.push_back(state->get_map().get_entry(block));
+                          read->entries.resize(read->blocks.size());
+                          state->get_map().look_up_blocks(read->blocks, read->entries);
                           if (read->sequences.empty())
                             return read_unless_outdated(read, *state, min_version, drop_count);
                           look_up_history(read, *state, min_version, drop_count);
@@ -179,7 +181,7 @@ template <class Function>
 void BlockReader::for_each_extent(const Read& read, Function visit) const {
   const auto& indexes = read.disk_indexes;
   for (size_t begin = 0, end = 1; begin < indexes.size(); ++end) {
-    if (end < indexes.size()) {
+    if (end < std::min(indexes.size(), begin + kMaxTransferBlocks)) {
       const Address last = read.entries[indexes[end - 1]].address;
       const Address next = read.entries[indexes[end]].address;
       // A gap in another segment may never have been written.
@@ -270,30 +272,28 @@ void BlockReader::verify_entries(ReadIterator read) {
   finish_verification(read, find_damaged_blocks(read->entries, read->buffer.bytes()));
 }
 
-void BlockReader::finish_verification(ReadIterator read, uint64_t damaged_mask) {
-  if (damaged_mask != 0) return report_damage(read, damaged_mask);
+void BlockReader::finish_verification(ReadIterator read, const BlockMask& damaged_mask) {
+  if (damaged_mask.any()) return report_damage(read, damaged_mask);
   const size_t block_count = read->entries.size();
-  std::array<Sequence, kMaxTransferBlocks> versions;
-  BlockChecksums checksums;
-  uint64_t stored_mask = 0;
+  absl::InlinedVector<Sequence, kMaxTransferBlocks> versions(block_count);
+  absl::InlinedVector<uint32_t, kMaxTransferBlocks> checksums(block_count);
+  BlockMask stored_mask;
   for (size_t index = 0; index < block_count; ++index) {
     const BlockEntry& entry = read->entries[index];
     versions.at(index) = entry.version;
     checksums.at(index) = entry.checksum;
-    if (entry.has_data()) stored_mask |= 1ULL << index;
+    stored_mask[index] = entry.has_data();
   }
-  finish_read(read, IoError::kNone,
-              {read->buffer.bytes(), std::span(versions).first(block_count),
-               std::span(checksums).first(block_count), stored_mask});
+  finish_read(read, IoError::kNone, {read->buffer.bytes(), versions, checksums, stored_mask});
 }
 
-void BlockReader::report_damage(ReadIterator read, uint64_t damaged_mask) {
+void BlockReader::report_damage(ReadIterator read, const BlockMask& damaged_mask) {
   replicas_.load_blocks(read->replica_key, read->blocks, [=, this](IoError, ReplicaState* state) {
     if (state != nullptr && !state->get_snapshots().empty() && !read->blocks.empty()) {
       return report_damaged_versions(read, damaged_mask);
     }
     for (size_t index = 0; state != nullptr && index < read->blocks.size(); ++index) {
-      if (((damaged_mask >> index) & 1U) != 0) {
+      if (damaged_mask[index]) {
         state->mark_damaged(read->blocks[index], read->entries[index]);
       }
     }
@@ -301,12 +301,12 @@ void BlockReader::report_damage(ReadIterator read, uint64_t damaged_mask) {
   });
 }
 
-void BlockReader::report_damaged_versions(ReadIterator read, uint64_t damaged_mask) {
+void BlockReader::report_damaged_versions(ReadIterator read, const BlockMask& damaged_mask) {
   versions_.load_versions(
       read->replica_key, {.blocks = make_block_set(read->blocks)},
       [=, this](IoError, ReplicaState* state, const FoundVersions& found) {
-        for (uint64_t mask = damaged_mask; state != nullptr && mask != 0; mask &= mask - 1) {
-          const int index = std::countr_zero(mask);
+        for (size_t index = 0; state != nullptr && index < read->blocks.size(); ++index) {
+          if (!damaged_mask[index]) continue;
           const BlockIndex block = read->blocks[index];
           const BlockEntry& entry = read->entries[index];
           // A later version may have reused the address during the lookup.

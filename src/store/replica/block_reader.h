@@ -82,9 +82,9 @@ class BlockReader {
   // `extent` is empty if the request has read into the buffer of `read`.
   void finish_extent(ReadIterator read, uint8_t begin, uint8_t end, IoError error, Bytes extent);
   void verify_entries(ReadIterator read);
-  void finish_verification(ReadIterator read, uint64_t damaged_mask);
-  void report_damage(ReadIterator read, uint64_t damaged_mask);
-  void report_damaged_versions(ReadIterator read, uint64_t damaged_mask);
+  void finish_verification(ReadIterator read, const BlockMask& damaged_mask);
+  void report_damage(ReadIterator read, const BlockMask& damaged_mask);
+  void report_damaged_versions(ReadIterator read, const BlockMask& damaged_mask);
   void fail_read(ReadIterator read, IoError error);
   void finish_read(ReadIterator read, IoError error, BlockData data);
 

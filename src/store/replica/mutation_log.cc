@@ -234,13 +234,14 @@ uint64_t MutationLog::get_append_window_bytes() const {
 }
 
 IoError MutationLog::admit_blocks(size_t block_count, Bytes data) const {
-  REMORA_CHECK_LE(block_count, kMaxTransferBlocks);
+  REMORA_CHECK_LE(block_count, kMaxSliceBlocks);
   REMORA_CHECK_EQ(data.size(), block_count * kBlockBytes);
   if (!data.empty() && !has_space_for_data(kMinReservedSegments)) return IoError::kNoSpace;
   return log_.can_accept_records() ? IoError::kNone : IoError::kQueueFull;
 }
 
 IoError MutationLog::admit_record(std::span<const uint32_t> checksums, Bytes data) const {
+  REMORA_CHECK_LE(checksums.size(), kMaxTransferBlocks);
   if (const IoError error = admit_blocks(checksums.size(), data); error != IoError::kNone)
     return error;
   // Recovery would take a wrong checksum for a torn write, and drop acknowledged records.
@@ -283,8 +284,8 @@ void MutationLog::record_runs(ReplicaState& state, std::span<const BlockRun> run
                          Address()};
       if (!run.is_zero) {
         entry.address = addresses.front();
-        entry.block_count =
-            extent_writer_.count_contiguous_blocks(addresses.first(entry.block_count));
+        entry.block_count = extent_writer_.count_contiguous_blocks(
+            addresses.first(std::min(entry.block_count, kMaxTransferBlocks)));
       }
       const uint64_t data_block_count = run.is_zero ? 0 : entry.block_count;
       record(state, entry, checksums.first(data_block_count));
