@@ -217,6 +217,24 @@ TEST_F(CleanerTest, FillStopsWhileAppendsStillHaveSpace) {
   }
 }
 
+TEST_F(CleanerTest, FillSlowsDownBeforeAppendsAreThrottled) {
+  constexpr uint64_t kBlockCount = kCapacityBlocks / 3;
+  options.is_thin = false;
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  restart();
+  for (uint64_t count = 0; count < kCapacityBlocks / 8; ++count)
+    write_with_retries(draw_block(kBlockCount), 8);
+  scheduler.run_for(1s);
+  map_state.read_delay = 5ms;  // Cleaning waits for the map, and the fill does not.
+  const uint64_t throttled_count = store->get_activity().throttled_write_count;
+  Replica& copy = store->create_replica({ReplicaId(2), VolumeId(2), 8}, kEpoch);
+  for (uint64_t block = 0; block < kCapacityBlocks / 4; block += 64) {
+    ASSERT_EQ(fill(copy, {BlockIndex(block), 64, Sequence(1), false}), IoError::kNone);
+    ASSERT_EQ(write(draw_block(kBlockCount), 1), IoError::kNone);
+  }
+  EXPECT_EQ(store->get_activity().throttled_write_count, throttled_count);
+}
+
 TEST_F(CleanerTest, NearlyFullStoreAcceptsTheCatchUpOfOverwrites) {
   uint64_t block_count = 0;
   for (; !store->get_usage().is_nearly_full(); block_count += 8) write_with_retries(block_count, 8);

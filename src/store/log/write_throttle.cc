@@ -15,7 +15,7 @@ void WriteThrottle::complete_request(ReplicaKey owner, uint64_t block_count, IoE
                                      Disk::Completion done) {
   if (!queues_.contains(owner) && (block_count == 0 || get_block_delay() == Duration::zero()))
     return run_completion(error, done);
-  if (block_count > 0) ++device_.get_activity().throttled_write_count;
+  if (block_count > 0 && kind_ == Kind::kAppends) ++device_.get_activity().throttled_write_count;
   const Instant now = device_.get_loop().get_time();
   const auto [queue, is_new] = queues_.try_emplace(owner);
   queue->second.requests.push_back({block_count, now + kMaxDelay, error, std::move(done)});
@@ -31,7 +31,8 @@ void WriteThrottle::mark_deleted(ReplicaKey owner) {
 }
 
 Duration WriteThrottle::get_block_delay() const {
-  return device_.is_failed() ? Duration::zero() : segments_.get_backpressure_delay();
+  if (device_.is_failed()) return Duration::zero();
+  return kind_ == Kind::kFills ? segments_.get_fill_delay() : segments_.get_backpressure_delay();
 }
 
 void WriteThrottle::run_completion(IoError error, Disk::Completion& done) const {

@@ -17,8 +17,11 @@ class WriteThrottle {
   // No completion waits longer.
   static constexpr Duration kMaxDelay = 250ms;
 
-  WriteThrottle(Device& device, const SegmentTable& segments)
-      : device_(device), segments_(segments), timer_(device.get_loop()) {}
+  // Fills slow down first, so that they do not take the segments that appends need.
+  enum class Kind : uint8_t { kAppends, kFills };
+
+  WriteThrottle(Device& device, const SegmentTable& segments, Kind kind = Kind::kAppends)
+      : device_(device), segments_(segments), kind_(kind), timer_(device.get_loop()) {}
 
   // Runs `done`, possibly at once, with `error` or else with that of the device. `block_count` is
   // the data that it acknowledges.
@@ -45,6 +48,7 @@ class WriteThrottle {
 
   Device& device_;
   const SegmentTable& segments_;
+  const Kind kind_;
   absl::btree_map<ReplicaKey, Queue> queues_;
   Timer timer_;
 };

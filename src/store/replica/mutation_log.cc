@@ -144,14 +144,17 @@ void MutationLog::write_blocks(ReplicaState& state, std::span<const BlockRun> ru
   extent_writer_.write_blocks(
       key, data,
       [this, key, fill, done = std::move(done)](const ExtentWriter::Addresses& addresses) mutable {
-        finish_fill(
-            key, [this, key, fill, addresses, done = std::move(done)](IoError error) mutable {
-              if (error == IoError::kNone && !fill->is_verified) error = IoError::kDamaged;
-              if (error == IoError::kNone)
-                record_runs(*replicas_.find_replica(key), fill->runs, fill->checksums, addresses);
-              extent_writer_.release_blocks(addresses);
-              done(replicas_.check_replica(key, error));
-            });
+        auto merge = [this, key, fill, addresses, done = std::move(done)](IoError error) mutable {
+          if (error == IoError::kNone && !fill->is_verified) error = IoError::kDamaged;
+          if (error == IoError::kNone)
+            record_runs(*replicas_.find_replica(key), fill->runs, fill->checksums, addresses);
+          extent_writer_.release_blocks(addresses);
+          done(replicas_.check_replica(key, error));
+        };
+        fill_throttle_.complete_request(key, addresses.size(), IoError::kNone,
+                                        [this, key, merge = std::move(merge)](IoError) mutable {
+                                          finish_fill(key, std::move(merge));
+                                        });
       },
       [fill, data] { fill->is_verified = verify_blocks(fill->checksums, data.bytes()); });
 }

@@ -18,7 +18,8 @@ class MutationLog {
         log_(log),
         extent_writer_(extent_writer),
         replicas_(replicas),
-        versions_(versions) {}
+        versions_(versions),
+        fill_throttle_(device, segments, WriteThrottle::Kind::kFills) {}
 
   void record(ReplicaState& state, const LogEntry& entry, std::span<const uint32_t> checksums = {},
               Bytes data = {});
@@ -71,6 +72,7 @@ class MutationLog {
   ExtentWriter& extent_writer_;
   ReplicaTable& replicas_;
   VersionLoader& versions_;
+  WriteThrottle fill_throttle_;
   absl::btree_map<ReplicaKey, Completions> throttled_completions_;
 };
 

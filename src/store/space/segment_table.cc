@@ -20,6 +20,9 @@ constexpr size_t kVictimSampleCount = 256;
 // Per block, when half of the range of backpressure is used: 160 MB/s.
 constexpr Duration kMidpointBackpressureDelay = 25us;
 constexpr Duration kMaxBackpressureDelay = 250ms;
+// The same for fills: 800 MB/s. Repairs keep 32 MB/s while appends use all that cleaning frees.
+constexpr Duration kMidpointFillDelay = 5us;
+constexpr Duration kMaxFillDelay = 128us;
 
 // Cleaning slows down sharply above this utilization.
 uint64_t compute_max_live_blocks(const Geometry& geometry, uint64_t lent_count) {
@@ -281,6 +284,15 @@ Duration SegmentTable::get_backpressure_delay() const {
   const double ratio =
       (get_level_segments(kLevel) + 1.0 - usable_count) / (usable_count - kDataReserveSegments - 1);
   return std::chrono::round<Duration>(kMidpointBackpressureDelay * ratio * ratio * ratio);
+}
+
+Duration SegmentTable::get_fill_delay() const {
+  if (!is_free_space_below(SpaceLevel::kUrgentCleaning)) return Duration::zero();
+  if (is_free_space_below(SpaceLevel::kBackpressure)) return kMaxFillDelay;
+  const uint64_t usable_count = get_usable_count();
+  const double ratio = (get_level_segments(SpaceLevel::kUrgentCleaning) + 1.0 - usable_count) /
+                       (usable_count - get_level_segments(SpaceLevel::kBackpressure));
+  return std::min(std::chrono::round<Duration>(kMidpointFillDelay * ratio * ratio), kMaxFillDelay);
 }
 
 uint64_t SegmentTable::get_level_segments(SpaceLevel level) const {

@@ -108,6 +108,9 @@ class SegmentTable {
   // The time between the acknowledgements of two data blocks that slows writers down to the speed
   // of cleaning. Zero unless cleaning is far behind.
   Duration get_backpressure_delay() const;
+  // The same for fills. It starts at SpaceLevel::kUrgentCleaning, and has its maximum at
+  // SpaceLevel::kBackpressure.
+  Duration get_fill_delay() const;
   bool has_space_for_data() const { return get_usable_count() > kDataReserveSegments; }
   void set_growth_state(GrowthState state) { growth_state_ = state; }
   bool is_growth_blocked() const { return growth_state_ == GrowthState::kBlocked; }
