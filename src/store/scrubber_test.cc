@@ -145,6 +145,35 @@ TEST_F(BitRotTest, OneUnreadableSectorLeavesTheStoreInService) {
   EXPECT_EQ(store->get_health(), absl::OkStatus());
 }
 
+// The kernel merges adjacent requests, which then fail together.
+TEST_F(BitRotTest, ConcurrentReadFailuresCountOnce) {
+  disk.get_options().read_failure_probability = 1;
+  int failure_count = 0;
+  for (uint64_t block = 0; block < 16; ++block) {
+    get_replica().read_blocks(std::array{BlockIndex(block)}, {}, ReadPriority::kGuest,
+                              [&](IoError error, const BlockData&) {
+                                EXPECT_EQ(error, IoError::kDamaged);
+                                ++failure_count;
+                              });
+  }
+  ASSERT_TRUE(scheduler.run_until([&] { return failure_count == 16; }));
+  EXPECT_EQ(store->get_health(), absl::OkStatus());
+}
+
+TEST_F(BitRotTest, FailedReadAcrossAGapIsRepeatedOneBlockAtATime) {
+  std::vector<BlockIndex> blocks;
+  for (uint64_t block = kRottenBlock + 1; block < 16; block += 2) blocks.emplace_back(block);
+  const uint64_t read_count = disk.get_counters().read_count;
+  disk.get_options().read_failure_probability = 1;
+  std::optional<IoError> result;
+  get_replica().read_blocks(blocks, {}, ReadPriority::kGuest,
+                            [&](IoError error, const BlockData&) { result = error; });
+  ASSERT_TRUE(scheduler.run_until([&] { return store->get_activity().read_error_count == 1; }));
+  EXPECT_EQ(disk.get_counters().read_count, read_count + 2);
+  disk.get_options().read_failure_probability = 0;
+  ASSERT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
+}
+
 TEST_F(BitRotTest, DamageMarkSurvivesACrashWithinTheCheckpointDelay) {
   ASSERT_EQ(read_block(kRottenBlock), IoError::kDamaged);
   scheduler.run_for(100ms);

@@ -240,8 +240,13 @@ StatusCallback Device::wrap_map_completion(HangDetector& jobs, Disk::Completion 
 
 void Device::count_read_result(Address address, IoError error) {
   constexpr size_t kMaxConsecutiveFailures = 16;
+  --pending_read_count_;
+  const bool is_concurrent = concurrent_read_count_ > 0;
+  if (is_concurrent) --concurrent_read_count_;
   if (error == IoError::kNone) return unreadable_addresses_.clear();
   ++activity_.read_error_count;
+  if (is_concurrent) return;
+  concurrent_read_count_ = pending_read_count_;
   unreadable_addresses_.insert(address);
   if (unreadable_addresses_.size() == kMaxConsecutiveFailures) {
     record_status(absl::UnavailableError(

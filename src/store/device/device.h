@@ -68,11 +68,12 @@ class Device {
   BackgroundQueue& get_background_queue() { return background_; }
 
   // A failed read may be one bad sector. Only failures at many addresses in a row take the device
-  // out of service.
+  // out of service. Concurrent ones count once, because the kernel may have merged their requests.
   template <class Function>
   void read(Address address, Buffer buffer, Function done) {
     activity_.read_bytes += buffer.size();
     disk_requests_.record_start();
+    ++pending_read_count_;
     disk_.read(address.value() * kBlockBytes, std::move(buffer),
                lifetime_.guard([this, address, done = std::move(done)](IoError error) mutable {
                  count_completion();
@@ -171,6 +172,8 @@ class Device {
   absl::Status health_;
   StoreActivity activity_;
   std::set<Address> unreadable_addresses_;  // Since the last successful read.
+  uint64_t pending_read_count_ = 0;         // Of read().
+  uint64_t concurrent_read_count_ = 0;      // Those that remain since the last counted failure.
   HangDetector disk_requests_{5s};
   // One job makes many requests. Reads of a frozen map succeed, so updates are counted separately.
   HangDetector map_reads_{15s};

@@ -245,9 +245,19 @@ void BlockReader::read_extent(ReadIterator read, uint8_t begin, uint8_t end) {
   device_.read(address, extent, [=, this](IoError error) {
     if (error == IoError::kNone) return finish_extent(read, begin, end, error, extent.bytes());
     // The unreadable sector may be in a gap.
-    for (uint8_t position = begin; position < end; ++position)
-      read_extent(read, position, position + 1);
-    --read->pending_extent_count;
+    read_serially(read, begin, end);
+  });
+}
+
+// The kernel would merge concurrent requests, and fail the intact blocks too.
+void BlockReader::read_serially(ReadIterator read, uint8_t begin, uint8_t end) {
+  auto [address, buffer, is_staged] = make_extent(*read, begin, begin + 1);
+  device_.read(address, std::move(buffer), [=, this](IoError error) {
+    if (begin + 1 < end) {
+      ++read->pending_extent_count;
+      read_serially(read, begin + 1, end);
+    }
+    finish_extent(read, begin, begin + 1, error, {});
   });
 }
 

@@ -79,6 +79,8 @@ class BlockReader {
   void read_extents(ReadIterator read);
   // Makes one request for the entries [begin, end) of `disk_indexes`.
   void read_extent(ReadIterator read, uint8_t begin, uint8_t end);
+  // Continues a failed read_extent() with one request at a time for each entry.
+  void read_serially(ReadIterator read, uint8_t begin, uint8_t end);
   // `extent` is empty if the request has read into the buffer of `read`.
   void finish_extent(ReadIterator read, uint8_t begin, uint8_t end, IoError error, Bytes extent);
   void verify_entries(ReadIterator read);
