@@ -27,6 +27,40 @@ StoreSummary summarize_store(Store& store, const DataDirectory& directory) {
 
 }  // namespace
 
+// A summary visits every replica, and a start or a mass deletion runs a task for each. So the tasks
+// that finish together share one. Thread ownership: the store's.
+class StoreHandle::SummaryBatch : public std::enable_shared_from_this<SummaryBatch> {
+ public:
+  // Only the first of a batch receives the summary.
+  using Completion = Callback<void(const absl::Status&, std::optional<StoreSummary>)>;
+
+  SummaryBatch(Store& store, DataDirectory& directory) : store_(&store), directory_(directory) {}
+
+  void add_result(const absl::Status& status, Completion done) {
+    if (store_ == nullptr) return;
+    if (results_.empty())
+      directory_.get_loop().defer([self = shared_from_this()] { self->send_results(); });
+    results_.emplace_back(status, std::move(done));
+  }
+  // Precedes the closing of the store.
+  void release_store() {
+    send_results();
+    store_ = nullptr;
+  }
+
+ private:
+  void send_results() {
+    if (results_.empty()) return;
+    std::optional summary = summarize_store(*store_, directory_);
+    for (auto& [status, done] : std::exchange(results_, {}))
+      done(status, std::exchange(summary, std::nullopt));
+  }
+
+  Store* store_;
+  DataDirectory& directory_;
+  std::vector<std::pair<absl::Status, Completion>> results_;
+};
+
 void StoreHandle::inspect(ResultCallback<DataDirectory::State> done) {
   get_store_loop().post(
       [&directory = directory_, done = bind_to_loop(loop_, std::move(done))]() mutable {
@@ -61,6 +95,7 @@ void StoreHandle::open_store(DataDirectory::OpenMode mode, StatusCallback done) 
       loop_, lifetime_.guard([this, done = std::move(done)](const absl::StatusOr<Store*>& store,
                                                             StoreSummary summary) mutable {
         store_ = store.value_or(nullptr);
+        if (store_ != nullptr) batch_ = std::make_shared<SummaryBatch>(*store_, directory_);
         summary_ = std::move(summary);
         opened_watermark_ = summary_.watermark;
         done(store.status());
@@ -76,17 +111,17 @@ void StoreHandle::open_store(DataDirectory::OpenMode mode, StatusCallback done) 
 void StoreHandle::run_task(Task task, StatusCallback done) {
   if (store_ == nullptr) return;
   auto finish = bind_to_loop(
-      loop_, lifetime_.guard([this, done = std::move(done)](const absl::Status& status,
-                                                            StoreSummary summary) mutable {
-        summary_ = std::move(summary);
+      loop_,
+      lifetime_.guard([this, done = std::move(done)](const absl::Status& status,
+                                                     std::optional<StoreSummary> summary) mutable {
+        if (summary) summary_ = *std::move(summary);
         done(status);
       }));
-  get_store_loop().post([&directory = directory_, store = store_, task = std::move(task),
+  get_store_loop().post([batch = batch_, store = store_, task = std::move(task),
                          finish = std::move(finish)]() mutable {
-    task(*store,
-         [&directory, store, finish = std::move(finish)](const absl::Status& status) mutable {
-           finish(status, summarize_store(*store, directory));
-         });
+    task(*store, [batch, finish = std::move(finish)](const absl::Status& status) mutable {
+      batch->add_result(status, std::move(finish));
+    });
   });
 }
 
@@ -106,6 +141,7 @@ void StoreHandle::refresh_summary(Callback<void()> done) {
 }
 
 void StoreHandle::close_store(Callback<void()> done) {
+  release_batch();
   get_store_loop().post([&directory = directory_, store = std::exchange(store_, nullptr),
                          done = bind_to_loop(loop_, std::move(done))]() mutable {
     directory.close_open_store(*store, std::move(done));
@@ -113,9 +149,15 @@ void StoreHandle::close_store(Callback<void()> done) {
 }
 
 void StoreHandle::release_store() {
+  release_batch();
   store_ = nullptr;
   is_refreshing_ = false;
   lifetime_.reset();
+}
+
+void StoreHandle::release_batch() {
+  if (batch_ != nullptr)
+    get_store_loop().post([batch = std::exchange(batch_, nullptr)] { batch->release_store(); });
 }
 
 }  // namespace remora

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "node/data_directory.h"
@@ -64,11 +65,15 @@ class StoreHandle {
   void release_store();
 
  private:
+  class SummaryBatch;
+
   void start_label_write();
+  void release_batch();
 
   EventLoop& loop_;
   DataDirectory& directory_;
-  Store* store_ = nullptr;  // Only its own thread may use it.
+  Store* store_ = nullptr;               // Only its own thread may use it.
+  std::shared_ptr<SummaryBatch> batch_;  // The same.
   DirectoryLabel label_;
   bool is_writing_label_ = false;
   std::vector<StatusCallback> label_waiters_;  // For the next write, which they share.

@@ -45,6 +45,11 @@ class TestDirectory final : public DataDirectory {
     done(absl::OkStatus());
   }
 
+  bool is_file_system_full() const override {
+    ++summary_count;
+    return false;
+  }
+
   // The host is down.
   void copy_store(TestDirectory& source) {
     disk_.get_image() = source.disk_.get_image();
@@ -58,6 +63,7 @@ class TestDirectory final : public DataDirectory {
   absl::Status inspection_status;
   bool is_damaged = false;
   bool is_format_blocked = false;
+  mutable int summary_count = 0;
   StoreId id;
   std::unique_ptr<Store> store;
 
@@ -66,6 +72,33 @@ class TestDirectory final : public DataDirectory {
   sim::SimulatedDisk disk_;
   SimulatedMapState map_state_;
 };
+
+TEST(StoreHandleTest, TasksThatFinishTogetherShareOneSummary) {
+  constexpr uint64_t kTaskCount = 100;
+  sim::Scheduler scheduler(1);
+  sim::Process process(scheduler, "host1");
+  TestDirectory directory(process, "/data");
+  StoreHandle handle(process, directory);
+  bool is_open = false;
+  handle.open_store(DataDirectory::OpenMode::kRecover,
+                    [&](const absl::Status& status) { is_open = status.ok(); });
+  ASSERT_TRUE(scheduler.run_until([&] { return is_open; }));
+  directory.summary_count = 0;
+  uint64_t done_count = 0;
+  for (uint64_t id = 1; id <= kTaskCount; ++id) {
+    handle.run_task(
+        [id](Store& store, StatusCallback finish) {
+          store.create_replica({ReplicaId(id), VolumeId(id), 1}, Epoch(1))
+              .flush([finish = std::move(finish)](IoError) mutable { finish(absl::OkStatus()); });
+        },
+        [&, id](const absl::Status&) {
+          EXPECT_GE(handle.get_summary().replicas.size(), id);
+          ++done_count;
+        });
+  }
+  ASSERT_TRUE(scheduler.run_until([&] { return done_count == kTaskCount; }));
+  EXPECT_LT(directory.summary_count, kTaskCount / 4);
+}
 
 class StoreSetTest : public testing::Test {
  protected:
