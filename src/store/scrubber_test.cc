@@ -112,8 +112,8 @@ TEST_F(BitRotTest, BackgroundReadOfALargeSliceFindsDamageInItsLastBlock) {
   ASSERT_EQ(fill(get_replica(), {BlockIndex(100), kMaxSliceBlocks, Sequence(1)}), IoError::kNone);
   ASSERT_EQ(flush(get_replica()), IoError::kNone);
   restart();
-  std::vector<BlockIndex> blocks;
-  for (uint64_t index = 0; index < kMaxSliceBlocks; ++index) blocks.emplace_back(100 + index);
+  std::vector<BlockIndex> blocks(kMaxSliceBlocks);
+  std::iota(blocks.begin(), blocks.end(), BlockIndex(100));
   const auto read_slice = [&] {
     return run_operation([&](auto done) {
       get_replica().read_blocks(blocks, Sequence(1), ReadPriority::kBackground,
