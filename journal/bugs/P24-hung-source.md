@@ -2,6 +2,7 @@
 
 - **Found by** an independent model tester.
 - **Symptom:** the device of one of three sources hung, and a copy of 8 s took 61 to 66 s.
-- **Cause:** the owner removed the source from the fill order, but the slices that waited for it kept their chunks until their timeout. Its daemon still answered keepalives.
-- **Fix:** an order that has sources fails the requests to all others, and they continue at the next source. An empty order cancels nothing, because a new owner sends one before it has its members' reports.
-- **Test:** `FillTest.SlicesOfAHungSourceMoveOnceTheOrderOmitsIt`.
+- **Cause:** the slices that waited for it kept their chunks until their timeout. Its daemon still answered keepalives.
+- **Fix:** a request continues at the next source if the fill order omits its own, or if that has answered no slice for 5 s. This time doubles for each pass, because a slow source still serves the cancelled requests. An empty order cancels nothing, because a new owner sends one before it has its members' reports.
+- **Failed attempt:** following only the order, as the report proposed, left the original case at 63 s. Its guest does not write, so a heartbeat needs no device request.
+- **Tests:** `FillTest.SlicesOfAHungSourceMoveOnceTheOrderOmitsIt` and `SlicesOfASilentSourceMoveAlthoughTheOrderListsIt`.

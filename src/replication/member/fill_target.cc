@@ -22,6 +22,8 @@ constexpr size_t kMaxCoverageSetCount = 8;
 constexpr Duration kHotChunksLifetime = 2s;
 // Generous, because a slice waits in the source's throttle. A dead source fails its channel sooner.
 constexpr Duration kSliceTimeout = 60s;
+// A slice moves to another source if its own has answered no slice of this fill for this long.
+constexpr Duration kMinSilenceTimeout = 5s;
 constexpr Duration kNoSpaceRetryDelay = 10s;
 // A pass costs one slice for each block and source that has no intact copy.
 constexpr Duration kDamageRetryDelay = 3s;
@@ -67,7 +69,7 @@ void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
   if (order.purpose() != order_.purpose()) throttle_.change_purpose(this, order.purpose());
   order_ = order;
   role_ = role;
-  cancel_requests_to_removed_sources();
+  cancel_requests_to_hung_sources();
   const Instant now = host_.loop.get_time();
   if (!order.hot_chunks().empty()) {
     queue_.set_hot_chunks(
@@ -82,15 +84,22 @@ void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
   schedule_pass();
 }
 
-// The owner removes a source whose device hangs. Its daemon still answers keepalives, so the
-// requests would last until kSliceTimeout.
-void FillTarget::cancel_requests_to_removed_sources() {
+// The daemon of a hung device still answers keepalives, and without writes also the owner's
+// heartbeats. So its requests would last until kSliceTimeout.
+void FillTarget::cancel_requests_to_hung_sources() {
+  const Instant now = host_.loop.get_time();
   const auto& sources = order_.sources();
-  for (auto next = passes_.begin(); next != passes_.end() && !sources.empty();) {
+  for (auto next = passes_.begin(); next != passes_.end();) {
     const auto pass = next++;
-    if (pass->request != nullptr &&
-        std::ranges::count(sources, pass->source.replica_id(), &proto::Member::replica_id) == 0)
-      handle_reply(pass, {}, absl::UnavailableError("the owner has removed the source"), {});
+    if (pass->request == nullptr) continue;
+    const auto own_count =
+        std::ranges::count(sources, pass->source.replica_id(), &proto::Member::replica_id);
+    // A source that is only slow still serves the cancelled requests, so the timeout doubles.
+    const bool is_silent =
+        now - pass->silence_start_time >= kMinSilenceTimeout * (1 << pass->cancellation_count);
+    if (own_count == sources.size() || (own_count != 0 && !is_silent)) continue;
+    if (is_silent) ++pass->cancellation_count;
+    handle_reply(pass, {}, absl::UnavailableError("the source is silent or was removed"), {});
   }
 }
 
@@ -217,6 +226,7 @@ void FillTarget::request_slice(PassIterator pass) {
       pass->is_repair_only ? SequenceSet(Sequence(1), kMaxSequence)
                            : replica_.get_coverage().get_run(chunks.get_begin()).sequences);
   *request.mutable_damaged_blocks() = encode_intervals(find_damaged_blocks(*pass));
+  pass->silence_start_time = host_.loop.get_time();
   pass->request = std::make_unique<Lifetime>();
   host_.share_channel(pass->source, rpc::TrafficClass::kCopy)
       ->call_raw(rpc::kFill, {view_text(request.SerializeAsString())}, kSliceTimeout,
@@ -237,6 +247,10 @@ void FillTarget::handle_reply(PassIterator pass, Instant request_time, absl::Sta
       !response.ParseFromArray(reply.body.data(), static_cast<int>(reply.body.size())))
     status = absl::InternalError("the reply is not a valid FillResponse");
   if (status.ok()) {
+    const Instant now = host_.loop.get_time();
+    for (Pass& other : passes_) {
+      if (other.source.replica_id() == pass->source.replica_id()) other.silence_start_time = now;
+    }
     throttle_.record_slice(pass->source.host(),
                            {request_time, response.source_duration_us() * 1us, reply.data.size()});
     status = store_slice(pass, response, reply.data.empty() ? Buffer() : reply.share_data());

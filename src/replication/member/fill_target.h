@@ -48,6 +48,8 @@ class FillTarget {
     BlockIndex next_block;
     uint64_t slice_bytes = 0;             // Acquired from the throttle for the current slice.
     std::unique_ptr<Lifetime> request{};  // Guards the reply, and exists while that is awaited.
+    Instant silence_start_time;           // The later of the request and the source's last reply.
+    int cancellation_count = 0;
     uint64_t slice_span = 0;      // The blocks from the start to the end of the previous slice.
     Sequence next_version;        // Of `next_block`, if slices have brought its lower ones.
     Sequence slice_next_version;  // Replaces it once the current slice is stored.
@@ -61,7 +63,7 @@ class FillTarget {
 
   bool has_space() const;
   BlockSet find_damaged_blocks(const Pass& pass) const;
-  void cancel_requests_to_removed_sources();
+  void cancel_requests_to_hung_sources();
   uint64_t choose_slice_bytes();
   void schedule_pass();
   void start_pass(uint64_t slice_bytes);

@@ -101,6 +101,17 @@ TEST_P(FillTest, SlicesOfAHungSourceMoveOnceTheOrderOmitsIt) {
   EXPECT_EQ(target->get_coverage().get_complete_through(), kOrderedSequence);
 }
 
+TEST_P(FillTest, SlicesOfASilentSourceMoveAlthoughTheOrderListsIt) {
+  for (ChunkIndex chunk; chunk < ChunkIndex(8); ++chunk)
+    write_to_sources(get_first_block(chunk), kMaxTransferBlocks);
+  source_delays[1] = 1h;
+  for (int heartbeat_count = 0; heartbeat_count < 40; ++heartbeat_count) {
+    fill->set_order(order, proto::ROLE_FULL);
+    scheduler.run_for(1s);
+  }
+  EXPECT_EQ(target->get_coverage().get_complete_through(), kOrderedSequence);
+}
+
 TEST_P(FillTest, MissedReadsGoFirstAndThenHotChunks) {
   for (const uint64_t chunk : {10, 20, 30, 40}) {
     write_to_sources(get_first_block(ChunkIndex(chunk)), kMaxTransferBlocks);
