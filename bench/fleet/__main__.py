@@ -13,7 +13,7 @@ from pathlib import Path
 import nbd
 
 from bench.commands import BenchmarkError
-from bench.fleet import daemons, hypervisor, observation, volumes
+from bench.fleet import daemons, hypervisor, observation, trace, volumes
 from bench.fleet.machine import Machine, sleep_until
 
 
@@ -34,6 +34,7 @@ def add_guest_options(step: argparse.ArgumentParser) -> None:
     step.add_argument("--poll-interval", type=float, default=2, metavar="SECONDS",
                       help="at which a destination looks for arriving VMs")
     step.add_argument("--memory-copy-time", type=float, default=0.5, metavar="SECONDS")
+    step.add_argument("--concurrent-migrations", type=int, default=1, help="from each host")
 
 
 def parse_options() -> argparse.Namespace:
@@ -71,7 +72,9 @@ def parse_options() -> argparse.Namespace:
     create = add_step("create", volumes.create_volumes)
     create.add_argument("--volumes-per-host", type=int, default=48)
     create.add_argument("--concurrency", type=int, default=8, help="commands on this machine")
-    add_step("fill", volumes.fill_volumes)
+    create.add_argument("--size", help="of each volume (default: 50 to 500 GiB)")
+    add_step("fill", volumes.fill_volumes).add_argument(
+        "--age", action="store_true", help="then write as much again, at random offsets")
     add_guest_options(add_step("guests", hypervisor.run_guests, duration_s=30))
     add_step("return", volumes.return_volumes).add_argument(
         "--lost", nargs="*", default=[], metavar="HOST", help="their volumes stay")
@@ -82,6 +85,7 @@ def parse_options() -> argparse.Namespace:
                  add_step("check-histories", volumes.check_histories)]:
         step.add_argument("--volume-index", type=int, default=1000, help="new for each recording")
     add_step("measure", observation.measure_daemons, duration_s=10)
+    add_step("trace", trace.record_trace, duration_s=30)
     add_step("commands", observation.time_commands).add_argument(
         "--host", required=True, help="for the filters of `volume list`")
     add_step("health", observation.watch_health, duration_s=0).add_argument(

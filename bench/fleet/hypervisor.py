@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from threading import Event
+from threading import Event, Lock
 from typing import Any
 
 from bench.commands import BenchmarkError, get_statistics, make_command, run_interactive_load
@@ -23,6 +23,8 @@ from bench.fleet.volumes import attach_volume, parse_volume_name
 MAX_GUEST_COUNT = 64
 # A shorter interval has too few requests for a p99.
 MIN_INTERVAL_S = 0.5
+# A timeline's lists correspond by index.
+TIMELINE_LOCK = Lock()
 
 
 class Hypervisor:
@@ -119,19 +121,20 @@ class Hypervisor:
                 offset_s = time.time() - self._drain_time
                 stop_event.wait(self._end_time + random.random() - time.time())
         self._record_report(group, report)
-        if self._is_database(volume):
-            self._record_timeline(report, offset_s)
+        with TIMELINE_LOCK:
+            self._record_timeline("timeline" if self._is_database(volume) else "neighbour_timeline",
+                                  report, offset_s)
 
-    def _record_timeline(self, report: Any, offset_s: float) -> None:
-        """Records each second's p99, at its time since the drains' start."""
+    def _record_timeline(self, prefix: str, report: Any, offset_s: float) -> None:
+        """Records each second's percentiles, at its time since the drains' start."""
         for entry in report["timeline"]:
             if entry["phase"] != "load" or entry["duration_s"] < MIN_INTERVAL_S:
                 continue
             offset_s += entry["duration_s"]
-            self._machine.record_sample("timeline_time_s", offset_s)
-            for operation in ["write", "read"]:
-                self._machine.record_sample(f"timeline_{operation}_p99_us",
-                                            entry["guests"]["database"][operation]["p99_us"] or 0)
+            self._machine.record_sample(f"{prefix}_time_s", offset_s)
+            for operation, field in [("write", "p50_us"), ("write", "p99_us"), ("read", "p99_us")]:
+                self._machine.record_sample(f"{prefix}_{operation}_{field}",
+                                            entry["guests"]["database"][operation][field] or 0)
 
     def _record_report(self, group: str, report: Any) -> None:
         record_sample = self._machine.record_sample
@@ -147,14 +150,14 @@ class Hypervisor:
 
     def _drain_host(self, volumes: list[str]) -> None:
         self._machine.run_remora(f"host drain {self._host.name}")
-        for volume in volumes:
-            self._migrate_guest(volume, self._choose_destination(volume))
+        run_in_parallel(self._migrate_guest, volumes, self._options.concurrent_migrations)
         self._machine.record_sample("evacuated_s", time.time() - self._drain_time)
         self._machine.run_remora(f"host drain {self._host.name} --wait")
         self._machine.record_sample("drained_s", time.time() - self._drain_time)
 
-    def _migrate_guest(self, volume: str, destination: str) -> None:
+    def _migrate_guest(self, volume: str) -> None:
         machine = self._machine
+        destination = self._choose_destination(volume)
         with machine.record_duration_ms("prepare_ms"):
             machine.run_remora(f"volume prepare-migration {volume} --to {destination}",
                                host=self._host)
@@ -165,6 +168,7 @@ class Hypervisor:
             guest.result()
         with machine.record_duration_ms("migrate_ms"):
             machine.run_remora(f"volume migrate {volume} --to {destination}", host=self._host)
+        machine.record_sample("migrated_s", time.time() - self._drain_time)
 
 
 def run_guests(machine: Machine, options: argparse.Namespace) -> None:

@@ -42,6 +42,10 @@ def fetch_metrics(url: str, context: ssl.SSLContext | None = None) -> dict[str, 
     return {series: float(value) for series, _, value in lines if not series.startswith("#")}
 
 
+def get_label(series: str, name: str) -> str:
+    return series.split(f'{name}="')[1].split('"')[0]
+
+
 @dataclasses.dataclass
 class Host:
     directory: Path
@@ -53,11 +57,13 @@ class Host:
     def list_socket_uris(self) -> list[str]:
         return [f"nbd+unix:///?socket={path}" for path in self.directory.glob("run/guests/*.sock")]
 
+    def fetch_metrics(self) -> dict[str, float]:
+        address = tomllib.loads((self.directory / "node.toml").read_text())["http_address"]
+        return fetch_metrics(f"http://{address}")
+
     def list_owned_volumes(self) -> list[str]:
         """Asks the daemon, so that polling adds no load to the placement service."""
-        address = tomllib.loads((self.directory / "node.toml").read_text())["http_address"]
-        return [series.split('volume="')[1].split('"')[0]
-                for series in fetch_metrics(f"http://{address}")
+        return [get_label(series, "volume") for series in self.fetch_metrics()
                 if series.startswith("remora_volume_stalled{")]
 
 

@@ -71,14 +71,14 @@ def start_machine(machine: Machine, options: argparse.Namespace) -> None:
 
 
 def create_volumes(machine: Machine, options: argparse.Namespace) -> None:
-    """Creates and attaches empty volumes of 50 to 500 GiB, with log-uniform sizes."""
+    """Creates and attaches empty volumes, by default with log-uniform sizes."""
     def create_volume(item: tuple[int, Host]) -> None:
         index, host = item
         volume = f"{host.name}-{index}"
         factor = (MAX_SIZE_GIB / MIN_SIZE_GIB) ** random.Random(volume).random()
+        size = options.size or f"{round(MIN_SIZE_GIB * factor)}GiB"
         with machine.record_duration_ms("create_ms"):
-            machine.run_remora(f"volume create {volume} --host {host.name} "
-                               f"--size {round(MIN_SIZE_GIB * factor)}GiB")
+            machine.run_remora(f"volume create {volume} --host {host.name} --size {size}")
         with machine.record_duration_ms("attach_ms"):
             attach_volume(machine, host, volume)
 
@@ -91,7 +91,8 @@ def fill_volumes(machine: Machine, options: argparse.Namespace) -> None:
     def fill_volume(uri: str, state_path: Path) -> None:
         run_command(make_command(
             machine.bench_path, "load --quiet --prefill --duration 0 --no-read-back --polling off",
-            "--length", f"{options.data_kib}KiB", "--uri", uri, "--state", state_path))
+            "--length", f"{options.data_kib}KiB", "--uri", uri, "--state", state_path,
+            *(["--age"] if options.age else [])))
         write_state(uri, state_path, options.start_time)
         machine.record_sample("filled_volume_count")
 
