@@ -24,10 +24,10 @@ class Trace:
     series: Samples
 
     def get_values(self, name: str, end_s: float) -> list[float]:
-        """Includes the last sample before the drains, and the first one after `end_s`."""
+        """Includes the last sample before the drains, and the first one from `end_s` on."""
         times = self.series["time_s"]
         values = self.series.get(f"{self.host}/{name}", self.series.get(name, [0] * len(times)))
-        return values[max(bisect.bisect(times, 0) - 1, 0):bisect.bisect(times, end_s) + 1]
+        return values[max(bisect.bisect(times, 0) - 1, 0):bisect.bisect_left(times, end_s) + 1]
 
     def get_increase(self, name: str, end_s: float) -> float:
         values = self.get_values(name, end_s)

@@ -6,12 +6,13 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import pytest
 
-from bench.commands import run_remora
+from bench.commands import MIB, run_remora
+from bench.fleet import drain_table
 from tests.support.cluster import BUILD_DIRECTORY
 
 HOST_COUNT = 5
@@ -70,4 +71,20 @@ def test_every_volume_is_checked_after_a_restart_and_a_drain(root):
     assert verification["equal_copy_count"] >= 3 * volume_count
     assert verification["vm_count_suspended_at_1"] == volume_count - HOST_COUNT
     assert run_step(root, "measure --duration 0.1")["node_socket_count"] > 0
+    assert run_step(root, "trace --duration 1")["host2/store_capacity_bytes"] > 0
     assert "page_volumes_ms" in run_step(root, "commands --host host2", [0])
+
+
+def test_drain_table_counts_from_the_start_of_the_drain(tmp_path):
+    path = tmp_path / "trace.json"
+    path.write_text(json.dumps({
+        "time_s": [0, 1, 2, 3, 4], "computing_s": [0, 4, 5, 6, 7], "idle_s": [0, 0, 3, 6, 9],
+        "a/copy_received_bytes_total": [0, MIB, 3 * MIB, 5 * MIB, 5 * MIB],
+        "a/copy_throttled_slices": [0, 0, 7, 0, 0],
+        "b/copy_received_bytes_total": [0, 0, 0, 0, 0]}))
+    guests = defaultdict(list, drained_s=[3], migrated_s=[1], prepare_ms=[1], migrate_ms=[1])
+    rows = dict(drain_table.make_rows(guests, list(drain_table.load_traces([path], delay_s=1))))
+    assert rows["Targets finished (1): 50% / 90% / last, s"] == "2.0 / 2.0 / 2.0"
+    assert rows["CPU computing / stolen / idle, %"] == "25 / 0 / 75"
+    assert rows["Received by a machine; copied to a host, MiB/s"] == "0; 2"
+    assert rows["Slices wait for the throttle, % of samples"] == "50"
