@@ -7,4 +7,4 @@ It was never called stuck, because that needs a complete source.
 
 **Fix.** While no member is complete, a fill that has not advanced for 15 s counts against no limit. It keeps its space and its retries, and counts again when it advances.
 
-**Test.** `CopyWithoutACompleteSourceIsSourcelessOnceItStopsAdvancing`.
+**Tests.** `test_repair_that_cannot_finish_lets_other_copies_reach_its_host`, `CopyWithoutACompleteSourceIsSourcelessOnceItStopsAdvancing`.

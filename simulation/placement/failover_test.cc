@@ -32,9 +32,16 @@ class FailoverTest : public ::testing::Test, protected FakeCluster {
     scheduler.run_for(5s);
     etcd.add_observer([this](const std::vector<KeyValue>& changes) {
       for (const KeyValue& change : changes) {
-        record_change_count += change.key.starts_with(metadata::kVolumePrefix) ? 1 : 0;
+        if (change.key.starts_with(metadata::kVolumePrefix)) count_record_change(change);
       }
     });
+  }
+
+  // An owner's announcement of a new member belongs to the change that added it.
+  void count_record_change(const KeyValue& change) {
+    const auto record = metadata::decode_value<proto::VolumeRecord>(change).value();
+    const auto count = std::ranges::count_if(record.members(), &proto::Member::is_unannounced);
+    record_change_count += count < std::exchange(unannounced_counts[change.key], count) ? 0 : 1;
   }
 
   static std::string get_name(int index) { return fmt::format("host{}", index); }
@@ -48,6 +55,7 @@ class FailoverTest : public ::testing::Test, protected FakeCluster {
     }
   }
 
+  std::map<std::string, ptrdiff_t> unannounced_counts;  // By the volume's key.
   int record_change_count = 0;
 };
 

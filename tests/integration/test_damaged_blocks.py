@@ -124,3 +124,21 @@ def test_damaged_partial_last_block_can_be_overwritten(cluster):
         corrupt_block(guest, host, MIB // BLOCK_BYTES)
     guest.write(MIB, KIB)
     guest.check_content()
+
+
+@pytest.mark.cluster(nodes=7, replacement_delay=2)
+def test_repair_that_cannot_finish_lets_other_copies_reach_its_host(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    volume = guest.volume
+    for host in volume.wait_until_converged()["replica_hosts"]:
+        corrupt_block(guest, host, 5)
+    with pytest.raises(nbd.Error, match="Input/output error"):
+        guest.handle.pread(BLOCK_BYTES, 5 * BLOCK_BYTES)
+    cluster.kill(volume.get_remote_hosts()[0])
+    (target,) = wait_until(lambda: [member["host"] for member in volume.get_status()["members"]
+                                    if member["role"] == "incoming" and member["is_reachable"]])
+    name = next(name for name in (f"other{index}" for index in range(10)) if target not in
+                cluster.run(f"volume create {name} --size 1MiB --host host0")["replica_hosts"])
+    cluster.run(f"volume attach {name} --host {target}")
+    wait_until(lambda: target in cluster.run(f"volume show {name}")["replica_hosts"])
+    assert volume.get_member(target)["role"] == "incoming"
