@@ -208,6 +208,12 @@ void VolumeCommands::handle_switchover(const proto::HostMigrationRequest& reques
                                        rpc::Responder responder) {
   Attachment* current = find_live_attachment(volume.record.attachment());
   if (current != nullptr && !current->get_identity().is_internal()) {
+    // The abort was decided from a record that lacked a later migration or attach to this host.
+    if (request.predecessor_id() != 0 && request.predecessor_id() != current->get_identity().id()) {
+      return responder.fail(absl::FailedPreconditionError(
+          fmt::format("host {} became the owner of volume {} during the command; repeat it",
+                      host_.host_name, volume.record.name())));
+    }
     return current->await_serving(make_attachment_reply(*current, std::move(responder)));
   }
   const auto attachment = open_destination(request, volume.record);

@@ -1,4 +1,5 @@
 import random
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import nbd
 import pytest
@@ -128,6 +129,23 @@ def test_abort_returns_the_volume_to_the_source_connection(cluster, has_switched
     guest.write()
     guest.check_content()
     assert guest.volume.wait_until_converged()["owner"] == "host0"
+
+
+def test_abort_of_an_unrecorded_return_migration_succeeds_only_if_it_moves_the_volume(cluster,
+                                                                                      firewall):
+    guest = create_filled_guest(cluster, MIB)
+    volume = guest.volume
+    volume.migrate("host1")
+    epoch = volume.wait_until_converged()["epoch"]
+    with ThreadPoolExecutor() as executor:
+        with firewall.separate_processes(["host0", "host1"], ["etcd"]):
+            volume.migrate("host0")
+            abort = executor.submit(volume.run, "abort-migration")
+            wait([abort], timeout=2)
+        has_failed = abort.exception() is not None
+    expected_owner = "host0" if has_failed else "host1"
+    volume.wait_for_status(lambda status: status["epoch"] > epoch, "the record of the migration")
+    assert volume.get_status()["owner"] == expected_owner
 
 
 def test_abort_fences_a_destination_that_cannot_reach_etcd(cluster):

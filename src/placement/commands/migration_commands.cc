@@ -172,6 +172,7 @@ void MigrationCommands::call_destination(OwnershipAction action, const proto::Vo
     done = await_direct_outcome(context_, record, host, std::move(done));
   }
   request.set_is_abort(is_abort);
+  if (is_abort) request.set_predecessor_id(record.predecessor().attachment().id());
   const auto& method =
       action == kPrepareDestination ? rpc::kHostPrepareMigration : rpc::kHostSwitchOver;
   // A switchover's pause does not include etcd. A destination that has to claim the volume from a
@@ -189,6 +190,11 @@ void MigrationCommands::abort_migration(const proto::NamedVolumeRequest& request
   auto abort = [this, id = request.attachment_id(), deadline = limits.deadline](
                    const VersionedVolume& volume, EmptyCallback done) {
     if (!matches_attachment_id(volume.record, id)) return done(proto::Empty());
+    // The record then describes an earlier migration than the one to abort.
+    if (context_.catalog.get_destination(volume.record) !=
+        volume.record.successor().attachment().host()) {
+      return done(make_unrecorded_switchover_error(volume.record));
+    }
     check_abort_affects_no_domain(context_, volume.record,
                                   [this, record = volume.record, deadline,
                                    done = std::move(done)](const absl::Status& status) mutable {

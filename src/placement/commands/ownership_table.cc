@@ -142,10 +142,14 @@ absl::StatusOr<OwnershipAction> choose_resumed_abort_action(const proto::VolumeR
   }
   if (!current.has_successor()) return kNone;
   if (current.epoch() != observed.epoch()) return kCancelPreparation;  // The source has restarted.
+  return make_unrecorded_switchover_error(current);
+}
+
+absl::Status make_unrecorded_switchover_error(const proto::VolumeRecord& record) {
   return absl::AbortedError(
       fmt::format("the switchover of volume '{}' has begun, and the destination has not "
                   "recorded it yet; repeat the command, or use attach --force if that host is lost",
-                  current.name()));
+                  record.name()));
 }
 
 bool matches_attachment_id(const proto::VolumeRecord& record, uint64_t attachment_id) {

@@ -47,6 +47,7 @@ bool may_be_used_on(const proto::VolumeRecord& record, const std::string& destin
                     const std::string& host);
 
 absl::Status make_unfenced_error(const proto::VolumeRecord& record, const std::string& host);
+absl::Status make_unrecorded_switchover_error(const proto::VolumeRecord& record);
 
 // Fails with kNotFound unless `expected_id` is zero or the id in `record`.
 absl::Status check_volume_id(const proto::VolumeRecord& record, uint64_t expected_id);
