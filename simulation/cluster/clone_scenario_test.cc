@@ -307,6 +307,26 @@ TEST_P(CloneScenarioTest, ReturningMemberObeysTheDeletionOfAFormerParent) {
   EXPECT_TRUE(first_peer->get_device().get_store()->get_replicas().empty());
 }
 
+// Three members have missed the end of the last dependent, and etcd loses their tombstones.
+TEST_P(CloneScenarioTest, RecoveryKeepsTheForcedDeletionOfAFormerParent) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  snapshot = create_snapshot(*volume);
+  const std::array clones{&create_clone(*volume, snapshot), &create_clone(*volume, snapshot)};
+  ASSERT_TRUE(simulation->run_for(1s));
+  for (Host* host : {owner, first_peer, second_peer}) host->get_process().crash();
+  for (const MonitoredVolume* deleted : {clones[0], clones[1], volume}) {
+    simulation->get_operator().force_deletion(*deleted);
+    ASSERT_TRUE(simulation->run_for(15s));
+    ASSERT_EQ(read_entry(*deleted).revision, 0);
+  }
+  restore_backup({});
+  restart_cluster();
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  EXPECT_EQ(read_entry(*volume).revision, 0);
+}
+
 // Version 0.5.0 recorded no `dependent_snapshot_ids`.
 TEST_P(CloneScenarioTest, IndirectCloneProtectsAnAncestorThatAnOldFlattenHasReleased) {
   ASSERT_NO_FATAL_FAILURE(start_clone());

@@ -64,6 +64,24 @@ proto::Tombstone::DependentsCheck make_dependents_check(const proto::VolumeRecor
   return check;
 }
 
+uint64_t get_checked_version(const proto::Tombstone::DependentsCheck& check, int64_t revision) {
+  const bool is_same_generation = get_generation(Epoch(check.epoch())) == get_generation(revision);
+  return is_same_generation ? check.snapshots_version() : 0;
+}
+
+uint64_t get_checked_version(const proto::VolumeRecord& record, int64_t revision) {
+  return get_checked_version(make_dependents_check(record), revision);
+}
+
+bool has_checked_dependents(const proto::VolumeRecord& stored,
+                            const proto::VolumeDeletion& deletion) {
+  proto::Tombstone tombstone;
+  proto::Tombstone::DependentsCheck& check = *tombstone.mutable_dependents_check();
+  check.set_epoch(get_first_epoch(get_generation(deletion.revision())).value());
+  check.set_snapshots_version(deletion.checked_snapshots_version());
+  return check.snapshots_version() != 0 && !has_unchecked_dependents(stored, tombstone);
+}
+
 // Each change of a digest raises `snapshots_version`, and a proven record of a later generation has
 // every confirmed change. The removal of a member needs other copies, so it destroys no snapshot.
 bool has_unchecked_dependents(const proto::VolumeRecord& stored,

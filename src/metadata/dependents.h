@@ -7,6 +7,7 @@
 #include <set>
 
 #include "proto/records.pb.h"
+#include "proto/recovery.pb.h"
 
 namespace remora::metadata {
 
@@ -42,6 +43,12 @@ bool has_dependents(const proto::VolumeRecord& record);
 
 // For the tombstones of the deletion of `record`, none of whose snapshots a volume needs.
 proto::Tombstone::DependentsCheck make_dependents_check(const proto::VolumeRecord& record);
+// These return the `checked_snapshots_version` of a deletion at `revision`.
+uint64_t get_checked_version(const proto::Tombstone::DependentsCheck& check, int64_t revision);
+uint64_t get_checked_version(const proto::VolumeRecord& record, int64_t revision);
+// True if `deletion` is known to have followed each of the dependents in the `stored` record.
+bool has_checked_dependents(const proto::VolumeRecord& stored,
+                            const proto::VolumeDeletion& deletion);
 // True if `tombstone` would delete a replica whose `stored` record has dependents that the writer
 // of `tombstone` may not have known.
 bool has_unchecked_dependents(const proto::VolumeRecord& stored, const proto::Tombstone& tombstone);

@@ -128,10 +128,12 @@ Transaction make_volume_transaction(const VersionedVolume& current,
   return transaction;
 }
 
-Transaction::Put make_deletion_put(VolumeId volume, Revision revision) {
+Transaction::Put make_deletion_put(VolumeId volume, Revision revision,
+                                   uint64_t checked_snapshots_version) {
   proto::VolumeDeletion deletion;
   deletion.set_volume_id(volume.value());
   deletion.set_revision(revision);
+  deletion.set_checked_snapshots_version(checked_snapshots_version);
   return {get_deletion_key(volume), encode_value(deletion)};
 }
 

@@ -27,7 +27,8 @@ void read_volume(KeyValueStore& store, VolumeId volume, ResultCallback<Versioned
 Transaction make_volume_transaction(const VersionedVolume& current,
                                     const proto::VolumeRecord* next);
 // Records that `volume` was deleted after each of its records below `revision`.
-Transaction::Put make_deletion_put(VolumeId volume, Revision revision);
+Transaction::Put make_deletion_put(VolumeId volume, Revision revision,
+                                   uint64_t checked_snapshots_version = 0);
 // Returns a revision at which the volume of `copy` has existed. A claim has only that of its
 // generation's start.
 Revision get_last_revision(const proto::VersionedRecord& copy);

@@ -87,12 +87,15 @@ void add_markers(const Store& store, proto::Inventory& inventory) {
   std::ranges::sort(markers, std::greater(), &DeletedReplica::revision);
   size_t volume_marker_count = 0;
   for (const DeletedReplica& marker : markers) {
-    if (!is_volume_marker_id(marker.id, marker.volume_id)) {
+    const uint64_t checked_version = decode_checked_version(marker.id, marker.volume_id);
+    if (!is_volume_marker_id(marker.id, marker.volume_id) && checked_version == 0) {
       inventory.add_deleted_replica_ids(marker.id.value());
-    } else if (volume_marker_count++ < kMaxVolumeMarkerCount) {
+    } else if (volume_marker_count < kMaxVolumeMarkerCount) {
+      if (checked_version == 0) ++volume_marker_count;
       proto::VolumeDeletion& deletion = *inventory.add_volume_markers();
       deletion.set_volume_id(marker.volume_id.value());
       deletion.set_revision(marker.revision);
+      deletion.set_checked_snapshots_version(checked_version);
     }
   }
 }

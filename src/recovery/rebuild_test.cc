@@ -175,6 +175,16 @@ TEST_F(DependentsRebuildTest, KeepsTheReplicasOfARefusedDeletionAlsoWithoutProof
   EXPECT_FALSE(has_tombstone(1, 0));
 }
 
+TEST_F(DependentsRebuildTest, DeletionStandsOnlyIfItHasCheckedTheStoredVersion) {
+  add_replicas(make_parent(2));
+  for (const uint64_t checked_version : {1, 2, 3}) {
+    const Transaction::Put deletion = metadata::make_deletion_put(VolumeId(1), 11, checked_version);
+    etcd[deletion.key] = {deletion.key, deletion.value, 11};
+    rebuild();
+    EXPECT_EQ(result.report.volume_count(), checked_version < 2 ? 1 : 0) << checked_version;
+  }
+}
+
 TEST_F(RebuildTest, RemovesASingleDeletedMemberIfThreeOthersRemain) {
   const auto delete_replica = [&](uint64_t volume_id, int host_index) {
     inventories[get_host_name(host_index)].add_deleted_replica_ids(

@@ -156,9 +156,11 @@ void collect_hosts(RecoveryFacts& facts) {
 }
 
 // Members with dependents refuse a deletion that has overlooked one. After any other deletion that
-// has succeeded, all but two members have a deletion marker.
-bool has_refused_deletion(const SurveyScope& scope, const Remains& volume) {
+// has succeeded without `--force`, all but two members have a deletion marker.
+bool has_refused_deletion(const SurveyScope& scope, const Remains& volume,
+                          const proto::VolumeDeletion& deletion) {
   const proto::VolumeRecord& record = volume.get_newest_copy().record();
+  if (metadata::has_checked_dependents(record, deletion)) return false;
   const auto lacks_marker = [&](const auto& member) { return !scope.has_deletion_marker(member); };
   return metadata::has_dependents(record) && !volume.get_replicas().empty() &&
          !scope.find_missing_data_proof(volume.get_newest_copy()) &&
@@ -187,7 +189,7 @@ RecoveryFacts collect_recovery_facts(const Snapshot& etcd, const Snapshot& backu
   collect_hosts(facts);
   std::erase_if(facts.deletions, [&](const auto& entry) {
     return facts.volumes.contains(entry.first) &&
-           has_refused_deletion(facts.scope, facts.volumes.at(entry.first));
+           has_refused_deletion(facts.scope, facts.volumes.at(entry.first), entry.second);
   });
   facts.last_generation = find_last_generation(facts);
   return facts;

@@ -34,7 +34,10 @@ std::map<VolumeId, proto::VolumeDeletion> VolumeDeletions::select_final_deletion
     const VolumeId id(deletion.volume_id());
     if (volumes.contains(id) && !volumes.at(id).precedes_deletion(deletion)) continue;
     proto::VolumeDeletion& newest = final_deletions.try_emplace(id, deletion).first->second;
-    if (deletion.revision() > newest.revision()) newest = deletion;
+    if (std::pair(deletion.revision(), deletion.checked_snapshots_version()) >
+        std::pair(newest.revision(), newest.checked_snapshots_version())) {
+      newest = deletion;
+    }
   }
   return final_deletions;
 }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "io/backoff.h"
+#include "metadata/dependents.h"
 #include "metadata/generation.h"
 #include "placement/commands/ownership_calls.h"
 #include "proto/peer.pb.h"
@@ -61,6 +62,10 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
         metadata::make_replica_address(VolumeId(volume_.record.id()), member);
     request.set_reports_deletion(is_deletion());
     request.set_required_revision(volume_.revision + (is_deletion() ? 1 : 0));
+    if (is_deletion()) {
+      request.set_checked_snapshots_version(
+          metadata::get_checked_version(volume_.record, volume_.revision));
+    }
     context_.monitor.call_host(
         member.host(), rpc::kInspectReplica, request, kCallTimeout,
         [done = std::move(done)](const auto& response) mutable { done(response.status()); });

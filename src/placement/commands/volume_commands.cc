@@ -1,6 +1,7 @@
 #include "placement/commands/volume_commands.h"
 
 #include "base/status_macros.h"
+#include "metadata/dependents.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "metadata/labels.h"
@@ -282,7 +283,8 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
                            revision = volume.revision, deletion = std::move(deletion)](
                               Transaction transaction, EmptyCallback done) {
     transaction.puts.push_back({.key = metadata::kLastDeletionKey});
-    transaction.puts.push_back(metadata::make_deletion_put(id, revision + 1));
+    transaction.puts.push_back(metadata::make_deletion_put(
+        id, revision + 1, metadata::get_checked_version(deletion.last_volume.record, revision)));
     auto handle_result = [this, id, deletion, done = std::move(done)](const auto& result) mutable {
       if (result.ok() && result->is_applied) return confirm_deletion(deletion, std::move(done));
       attempt_deletion(id, deletion, std::move(done));

@@ -99,7 +99,8 @@ void MemberService::add_handlers() {
                                                   : status);
         };
         request.reports_deletion()
-            ? store_deletion(address, request.required_revision(), std::move(reply))
+            ? store_deletion(address, request.required_revision(),
+                             request.checked_snapshots_version(), std::move(reply))
             : store_settings(address, request.required_revision(), std::move(reply));
       } else if (request.reports_deletion() && find_marker(context_.store, address.replica_id)) {
         proto::InspectReplicaResponse response;
@@ -193,7 +194,7 @@ void MemberService::store_settings(const ReplicaAddress& address, Revision revis
 // Deletes no data, because the request may be older than a recovery that has rebuilt the volume. A
 // replica that was never created gets a marker too, which outranks a backup of the metadata.
 void MemberService::store_deletion(const ReplicaAddress& address, Revision revision,
-                                   StatusCallback done) {
+                                   uint64_t checked_version, StatusCallback done) {
   auto write_marker = [=, this, done = std::move(done)](
                           const absl::StatusOr<metadata::VersionedVolume>& volume) mutable {
     const ReplicaId id = address.replica_id;
@@ -204,7 +205,7 @@ void MemberService::store_deletion(const ReplicaAddress& address, Revision revis
       return done(rpc::make_aborted_error(rpc::kConfirmationPending,
                                           fmt::format("replica {:016x} awaits its tombstone", id)));
     }
-    write_volume_marker(context_.store, address.volume_id, revision);
+    write_volume_marker(context_.store, address.volume_id, revision, checked_version);
     if (!find_marker(context_.store, address.replica_id)) {
       context_.store.create_replica({id, address.volume_id, get_chunk_count(kChunkBytes)}, Epoch());
     }
@@ -350,8 +351,9 @@ void MemberService::handle_tombstone(ReplicaId id, const proto::Tombstone& tombs
   }
   if (tombstone.deletion_revision() != 0 && members_.contains(id) &&
       context_.store.get_health().ok()) {
-    write_volume_marker(context_.store, VolumeId(tombstone.volume_id()),
-                        tombstone.deletion_revision());
+    write_volume_marker(
+        context_.store, VolumeId(tombstone.volume_id()), tombstone.deletion_revision(),
+        metadata::get_checked_version(tombstone.dependents_check(), tombstone.deletion_revision()));
   }
   if (!tombstone.has_last_record() || !members_.contains(id))
     return delete_member(id, revision, std::move(done));

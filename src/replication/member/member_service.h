@@ -52,7 +52,8 @@ class MemberService {
   void handle_heartbeat(const proto::HeartbeatRequest& request, rpc::Responder responder);
   // These two serve InspectReplicaRequest.required_revision.
   void store_settings(const ReplicaAddress& address, Revision revision, StatusCallback done);
-  void store_deletion(const ReplicaAddress& address, Revision revision, StatusCallback done);
+  void store_deletion(const ReplicaAddress& address, Revision revision, uint64_t checked_version,
+                      StatusCallback done);
   void start_creation(const ReplicaAddress& address, StatusCallback done);
   // Reads those of the store's other replicas of the volume.
   void read_tombstones(const ReplicaAddress& address, const metadata::VersionedVolume& volume);

@@ -3,9 +3,13 @@
 #include <algorithm>
 
 namespace remora {
+namespace {
 
-void write_volume_marker(Store& store, VolumeId volume_id, int64_t revision) {
-  const ReplicaId id(volume_id.value());
+// A member's random id is mistaken for a version's with a probability of 2^-40.
+constexpr uint64_t kVersionLimit = uint64_t{1} << 24;
+constexpr uint64_t kVersionMask = 0x9e3779b97f4a7c15;
+
+void write_marker(Store& store, ReplicaId id, VolumeId volume_id, int64_t revision) {
   const auto is_current = [&](const DeletedReplica& marker) {
     return marker.id == id && marker.revision >= revision;
   };
@@ -17,11 +21,28 @@ void write_volume_marker(Store& store, VolumeId volume_id, int64_t revision) {
   store.delete_replica(id, revision, [](IoError /*error*/) {});
 }
 
+}  // namespace
+
+uint64_t decode_checked_version(ReplicaId id, VolumeId volume_id) {
+  const uint64_t version = id.value() ^ volume_id.value() ^ kVersionMask;
+  return version < kVersionLimit ? version : 0;
+}
+
+void write_volume_marker(Store& store, VolumeId volume_id, int64_t revision,
+                         uint64_t checked_version) {
+  write_marker(store, ReplicaId(volume_id.value()), volume_id, revision);
+  if (checked_version == 0 || checked_version >= kVersionLimit) return;
+  write_marker(store, ReplicaId(volume_id.value() ^ kVersionMask ^ checked_version), volume_id,
+               revision);
+}
+
 void discard_unfinished_volume_markers(Store& store) {
   for (const Replica* replica : store.get_replicas()) {
     const ReplicaInfo info = replica->get_info();
-    if (is_volume_marker_id(info.id, info.volume_id) && replica->get_label().empty() &&
-        replica->get_commit_point() == Sequence() && replica->get_tails().empty()) {
+    const bool is_marker = is_volume_marker_id(info.id, info.volume_id) ||
+                           decode_checked_version(info.id, info.volume_id) != 0;
+    if (is_marker && replica->get_label().empty() && replica->get_commit_point() == Sequence() &&
+        replica->get_tails().empty()) {
       store.delete_replica(info.id, 0, [](IoError /*error*/) {});
     }
   }
