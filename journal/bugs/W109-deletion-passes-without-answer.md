@@ -9,6 +9,9 @@
 **Fix.** Without `--force`, all members but two must answer. A member that was never created counts, since it has stored no change. One with a deletion marker does not, and
 freezes the metadata. The proof of `snapshot delete` was rejected here: it needs three hosts, so a cluster of three could delete nothing with one host down.
 
-**Cost.** With three silent members the command is refused after 3 s. It used to delete the record, and fail after 10 s.
+**Cost.** With three silent members the command is refused after 10 s. It used to delete the record, and fail after 10 s.
+
+**A regression.** At first the command failed at once while the members' daemons restarted. A change must begin within 4.5 s of its request, so the client
+repeats the refused request (`test_deletion_waits_for_members_that_restart`).
 
 **Test.** `DeletionNeedsTheAnswersOfItsMembers`, with the mutation `deletion_needs_answers`.

@@ -10,7 +10,8 @@ namespace remora::rpc {
 inline constexpr ErrorReason kEpochFenced("epoch_fenced");
 // The source has released the volume to the caller's attachment, which may therefore take over.
 inline constexpr ErrorReason kVolumeReleased("volume_released");
-// The member has not stored `required_revision`, but a retry is expected to succeed.
+// The member has not stored `required_revision`, but a retry is expected to succeed. With
+// kFailedPrecondition: a deletion has changed nothing, because too few members have answered.
 inline constexpr ErrorReason kConfirmationPending("confirmation_pending");
 
 inline absl::Status make_aborted_error(ErrorReason reason, std::string_view message) {

@@ -7,6 +7,7 @@
 #include "backup/volume_follower.h"
 #include "base/status_macros.h"
 #include "client/nbd_writer.h"
+#include "client/volume_deletion.h"
 #include "images/export_checksum.h"
 #include "images/qemu_img.h"
 #include "network/sockets.h"
@@ -104,7 +105,7 @@ absl::Status discard_volume(PlacementClient& client, const std::string& name,
   request.set_name(name);
   request.set_volume_id(transfer.volume_id);
   request.set_requires_importing(true);
-  return client.call_once(rpc::kDeleteVolume, request).status();
+  return request_volume_deletion(client, request);
 }
 
 // Its error assumes that the copy has succeeded.

@@ -1,6 +1,6 @@
 """`volume delete` needs evidence that no guest can use the volume."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
@@ -30,6 +30,20 @@ def test_forced_deletion_is_refused_while_a_direct_successor_is_unrecorded(clust
         with pytest.raises(CommandError, match="served by host"):
             guest.volume.run("delete", "--force")
     guest.check_content()
+
+
+def test_deletion_waits_for_members_that_restart(cluster):
+    volume = create_filled_guest(cluster, MIB).volume
+    volume.run("detach")
+    hosts = cluster.get_host_names()
+    cluster.kill(*hosts)
+    with ThreadPoolExecutor() as executor:
+        deletion = executor.submit(volume.run, "delete")
+        wait([deletion], timeout=1)
+        list(executor.map(cluster.restart, hosts[:3]))
+        cluster.restart(*hosts[3:])
+        deletion.result()
+    assert not cluster.run("volume list")["volumes"]
 
 
 def test_deletion_is_refused_while_a_fence_has_not_finished(cluster, firewall):

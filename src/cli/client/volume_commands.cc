@@ -10,6 +10,7 @@
 #include "cli/client/diagnosis_output.h"
 #include "cli/client/snapshot_commands.h"
 #include "cli/client/volume_list_commands.h"
+#include "client/volume_deletion.h"
 #include "client/waiting.h"
 #include "config/sizes.h"
 #include "proto/host_control.pb.h"
@@ -228,7 +229,7 @@ CommandResult flatten_volume(PlacementClient& client, const VolumeArguments& arg
 
 CommandResult delete_volume(PlacementClient& client, const VolumeArguments& arguments) {
   const auto request = make_request<proto::NamedVolumeRequest>(arguments);
-  REMORA_RETURN_IF_ERROR(client.call_once(rpc::kDeleteVolume, request).status());
+  REMORA_RETURN_IF_ERROR(request_volume_deletion(client, request));
   return describe_completion(arguments, "Deleted");
 }
 

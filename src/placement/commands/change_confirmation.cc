@@ -226,26 +226,30 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
   std::map<const proto::Member*, absl::Status, ByReplicaId> unconfirmed_members_;
 };
 
+enum class MemberAnswer : uint8_t { kNone, kConfirmed, kDeleted, kHasLostChange };
+
 // A higher version may be that of another claim or generation, which the member then replaces. A
 // deleted member no longer knows its version, and reports the loss of its removal when it is asked
 // to store the record. One that was never created has stored no change.
 void check_member_for_lost_snapshots(Context context, const VersionedVolume& volume,
                                      const proto::Member& member, Duration timeout,
-                                     Callback<void(bool has_answered, bool has_lost)> done) {
+                                     Callback<void(MemberAnswer)> done) {
+  using enum MemberAnswer;
   proto::InspectReplicaRequest request;
   *request.mutable_replica() = metadata::make_replica_address(VolumeId(volume.record.id()), member);
   request.set_reports_deletion(true);
   auto handle_report = [context, request, host = member.host(), revision = volume.revision,
                         version = volume.record.snapshots_version(),
                         done = std::move(done)](const auto& response) mutable {
-    if (!response.ok()) return done(absl::IsNotFound(response.status()), false);
+    if (!response.ok()) return done(absl::IsNotFound(response.status()) ? kConfirmed : kNone);
     const bool is_deleted = response->is_deleted();
-    if (!is_deleted && response->report().snapshots_version() <= version) return done(true, false);
+    if (!is_deleted && response->report().snapshots_version() <= version) return done(kConfirmed);
     request.clear_reports_deletion();
     request.set_required_revision(revision);
     context.monitor.call_host(host, rpc::kInspectReplica, request, kOptionalCallTimeout,
                               [is_deleted, done = std::move(done)](const auto& result) mutable {
-                                done(!is_deleted, !is_deleted && !result.ok());
+                                if (is_deleted) return done(kDeleted);
+                                done(result.ok() ? kConfirmed : kHasLostChange);
                               });
   };
   context.monitor.call_host(member.host(), rpc::kInspectReplica, request, timeout,
@@ -262,30 +266,35 @@ void check_for_lost_snapshots(Context context, const VersionedVolume& volume, bo
     int pending_count;
     StatusCallback done;
     std::multiset<std::string> unanswered_hosts{};
+    int deleted_count = 0;
   };
   const auto state = std::make_shared<State>(State{volume.record.members_size(), std::move(done)});
   if (state->pending_count == 0) return state->done(absl::OkStatus());
   for (const proto::Member& member : volume.record.members())
     state->unanswered_hosts.insert(member.host());
   for (const proto::Member& member : volume.record.members()) {
-    auto handle_result = [state, is_forced, name = volume.record.name(), host = member.host()](
-                             bool has_answered, bool has_lost) {
+    auto handle_result = [state, is_forced, name = volume.record.name(),
+                          host = member.host()](MemberAnswer answer) {
       if (!state->done) return;
-      if (has_lost) {
+      if (answer == MemberAnswer::kHasLostChange) {
         return std::exchange(state->done, {})(absl::FailedPreconditionError(
             fmt::format("host '{}' has a change to the snapshots of volume '{}' that etcd may have "
                         "lost; repeat the command, and run `remora metadata recover` if it says so",
                         host, name)));
       }
-      if (has_answered) state->unanswered_hosts.extract(host);
+      if (answer == MemberAnswer::kConfirmed) state->unanswered_hosts.extract(host);
+      if (answer == MemberAnswer::kDeleted) ++state->deleted_count;
       // Three members store each confirmed change.
       const bool is_proven = std::ssize(state->unanswered_hosts) < kCopyCount;
       if (--state->pending_count > 0 && !is_proven) return;
       if (is_proven || is_forced) return std::exchange(state->done, {})(absl::OkStatus());
-      std::exchange(state->done, {})(absl::FailedPreconditionError(
+      const absl::Status error = absl::FailedPreconditionError(
           fmt::format("the members of volume '{}' on {} do not confirm that etcd has its current "
                       "record; start those hosts, or pass --force",
-                      name, fmt::join(state->unanswered_hosts, ", "))));
+                      name, fmt::join(state->unanswered_hosts, ", ")));
+      // A deleted member never confirms the record.
+      std::exchange(state->done, {})(
+          state->deleted_count < kCopyCount ? set_reason(error, rpc::kConfirmationPending) : error);
     };
     check_member_for_lost_snapshots(context, volume, member,
                                     is_forced ? kOptionalCallTimeout : kBaseTimeout,
