@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "replication/record/ownership_state.h"
 #include "replication/record/witnesses.h"
 #include "simulation/cluster/convergence.h"
 
@@ -9,6 +10,7 @@ namespace remora::sim {
 namespace {
 
 constexpr Duration kOperatorDelay = 10s;
+constexpr Duration kAttachTimeout = 30s;
 
 size_t count_hosts(const proto::VolumeRecord& record, MemberPredicate predicate) {
   std::set<std::string_view> hosts;
@@ -99,12 +101,24 @@ void WaitResolver::resolve_wait(const proto::VolumeRecord& record, bool may_remo
     ++cluster_.environment.counters["host: replaced to end a wait"];
     return host.replace_host();
   }
-  if (!may_remove_host || !lacks_witnesses(record) || cluster_.hosts.size() == kCopyCount) return;
+  if (!may_remove_host || !lacks_witnesses(record)) return;
   const auto is_lost_witness = [&](const proto::Member& member) {
     return is_possible_witness(record, member) && is_store_lost(member);
   };
   if (count_hosts(record, is_lost_witness) < record.witness_quorum()) return;
+  if (cluster_.hosts.size() == kCopyCount) return confirm_attachment(record);
   remove_host(cluster_.get_host(std::ranges::find_if(record.members(), is_lost_witness)->host()));
+}
+
+void WaitResolver::confirm_attachment(const proto::VolumeRecord& record) {
+  if (!has_guest(record)) return;
+  // The operator's other remedies wait until no command is pending.
+  wait_start_times_.at(record.id()) += kAttachTimeout;
+  for (MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
+    if (volume->record.id() != record.id()) continue;
+    ++cluster_.environment.counters["volume: attached to end a wait"];
+    operator_.send_command(Command::kForcedAttach, *volume, record.attachment().host());
+  }
 }
 
 void WaitResolver::remove_host(Host& host) {

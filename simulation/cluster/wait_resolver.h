@@ -26,6 +26,8 @@ class WaitResolver {
   bool lacks_witnesses(const proto::VolumeRecord& record) const;
   bool lacks_proof(const proto::VolumeRecord& record) const;
   void resolve_wait(const proto::VolumeRecord& record, bool may_remove_host);
+  // Runs `attach --force` for the host that the volume's guest is on.
+  void confirm_attachment(const proto::VolumeRecord& record);
   // Runs `host remove` while `host` is down, and later adds it again.
   void remove_host(Host& host);
   void continue_removal();

@@ -1,6 +1,4 @@
 // What a volume's witnesses prevent, and what they permit, when etcd cannot be trusted.
-#include <gtest/gtest-spi.h>
-
 #include "replication/owner/read_lease.h"
 #include "replication/record/ownership_state.h"
 #include "replication/record/witnesses.h"
@@ -135,8 +133,34 @@ TEST_P(WitnessScenarioTest, FencedOwnerOnThreeHostsServesNothingAfterTwoStoresAr
   ASSERT_TRUE(roll_back_forced_attach({first_peer, second_peer}));
   for (Host* host : {first_peer, second_peer}) restart_from_snapshot(*host, {});
   get_fabric().heal_partitions();
-  const bool is_served = run_request(*owner, RequestKind::kRead, 20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served) << "L86", "L86");
+  expect_no_service(*owner);
+}
+
+TEST_P(WitnessScenarioTest, ForcedAttachWaivesTwoLostStoresOfThreeAndKeepsTheGuest) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  const uint64_t attachment_id = volume->record.attachment().id();
+  crash_hosts({first_peer, second_peer});
+  for (Host* host : {first_peer, second_peer}) restart_from_snapshot(*host, {});
+  ASSERT_TRUE(simulation->run_for(2s));
+  ASSERT_FALSE(run_request(*owner, RequestKind::kWrite, 20s));
+  ASSERT_TRUE(run_command(Command::kForcedAttach, *owner));
+  owner->get_process().crash();
+  owner->start_daemon();
+  ASSERT_TRUE(simulation->run_for(10s));
+  EXPECT_EQ(volume->record.attachment().id(), attachment_id);
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 10s));
+  check_recovery_after_healing();
+}
+
+TEST_P(WitnessScenarioTest, DetachedVolumeOnThreeHostsRepairsTwoLostStoresByItself) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  crash_hosts({first_peer, second_peer});
+  for (Host* host : {first_peer, second_peer}) restart_from_snapshot(*host, {});
+  ASSERT_TRUE(simulation->run_for(30s));
+  for (Host* host : {first_peer, second_peer})
+    EXPECT_EQ(host->get_device().get_store()->get_replicas().size(), 1);
+  check_recovery_after_healing();
 }
 
 // Neither the removed witness nor the lost host stores the removal.

@@ -51,9 +51,21 @@ StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMach
                                 const CommandContext& command, StatusCallback done) {
   return [&attachment, vm, command, done = std::move(done)](const absl::Status& status) mutable {
     Owner* owner = attachment.get_owner();
-    if (!status.ok() || owner->get_effective_record().attachment().vm().uuid() == vm.uuid())
-      return done(status);
-    owner->get_closer().record_vm(vm, command, std::move(done));
+    if (!status.ok()) return done(status);
+    proto::VirtualMachine recorded = owner->get_effective_record().attachment().vm();
+    if (recorded.uuid() != vm.uuid())
+      return owner->get_closer().record_vm(vm, command, std::move(done));
+    if (vm.memory_snapshot_id() == 0) return done(status);
+    // A repeated attach has no token. This swap can only make the hook refuse an image.
+    recorded.set_memory_snapshot_id(vm.memory_snapshot_id());
+    owner->get_closer().record_vm(recorded, {}, std::move(done));
+  };
+}
+
+StatusCallback await_record_before(Attachment& attachment, StatusCallback done) {
+  return [&attachment, done = std::move(done)](const absl::Status& status) mutable {
+    Owner* owner = attachment.get_owner();
+    status.ok() && owner != nullptr ? owner->await_record(std::move(done)) : done(status);
   };
 }
 
@@ -168,11 +180,16 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
         volume, {request.is_deputy() ? ClaimKind::kDeputy : kind, request.fence()}, command);
   } else if (volume.record.has_missing_proof()) {
     attachment->start_takeover(volume, {ClaimKind::kForcedAttach}, command);
+  } else if (request.is_forced() && attachment->get_owner() != nullptr) {
+    attachment->get_owner()->waive_lost_members(command);
   }
   StatusCallback done = make_attachment_reply(*attachment, std::move(responder));
   if (request.has_vm())
     done = record_vm_before(*attachment, request.vm(), command, std::move(done));
-  if (request.is_forced()) done = fence_source_before(*attachment, command, std::move(done));
+  if (request.is_forced()) {
+    done = fence_source_before(*attachment, command,
+                               await_record_before(*attachment, std::move(done)));
+  }
   attachment->await_serving(std::move(done));
 }
 

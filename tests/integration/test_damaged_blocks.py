@@ -37,6 +37,7 @@ def test_read_of_a_block_fails_if_its_other_copies_are_on_lost_disks(cluster):
     corrupt_block(guest, "host0", 5)
     cluster.run("dev wipe " + " ".join(remote_hosts))
     cluster.restart(*remote_hosts)
+    guest.volume.waive_lost_members()
 
     cookie = guest.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 5 * BLOCK_BYTES)
     with pytest.raises(nbd.Error, match="Input/output error"):

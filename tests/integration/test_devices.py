@@ -247,6 +247,7 @@ def test_damaged_stores_are_kept_until_another_copy_answers(cluster):
 
     paths["host1"].write_bytes(intact_content)
     cluster.restart("host1")
+    guest.volume.waive_lost_members()
     guest.connect(guest.uri)
     guest.check_content()
     guest.volume.wait_until_converged()

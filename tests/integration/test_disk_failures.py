@@ -15,6 +15,19 @@ def corrupt_block(guest, host, offset):
     corrupt_stored_data(guest.volume.cluster, host, guest.expected[offset:offset + BLOCK_BYTES])
 
 
+@pytest.mark.cluster(nodes=3)
+def test_command_from_status_resumes_a_guest_after_two_of_three_hosts_lose_their_disks(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    guest.volume.wait_until_converged()
+    cluster.kill("host1", "host2")
+    cluster.run("dev wipe host1 host2")
+    cluster.restart("host1", "host2")
+    guest.volume.waive_lost_members()
+    guest.write()
+    guest.check_content()
+    guest.volume.wait_until_converged()
+
+
 def test_verify_fails_for_a_corrupt_copy(cluster):
     guest = create_filled_guest(cluster)
     host = guest.volume.get_remote_hosts()[0]

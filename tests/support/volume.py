@@ -26,6 +26,13 @@ class Volume:
     def attach(self, host: str, is_forced: bool = False) -> str:
         return str(self.run("attach", f"--host {host} {'--force' if is_forced else ''}")["nbd_uri"])
 
+    def waive_lost_members(self) -> None:
+        """Runs the command that `volume show` names once two of three stores are lost."""
+        command = f"volume attach {self.name} --host {self.get_status()['owner']} --force"
+        wait_until(lambda: self.cluster.run_as_text(f"volume show {self.name}"),
+                   lambda text: command in str(text), f"the advice to run `{command}`")
+        self.cluster.run(command)
+
     def prepare_migration(self, host: str) -> str:
         return str(self.run("prepare-migration", f"--to {host}")["nbd_uri"])
 

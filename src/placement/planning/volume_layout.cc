@@ -234,6 +234,15 @@ std::string VolumeLayout::describe_stall() const {
   }
   if (report_->awaited_witness_ids().empty()) return reason;
   reason += "; too few members confirm that no later owner exists";
+  const auto is_lost = [](const MemberView& member) {
+    return member.host->has_lost(*member.entry);
+  };
+  if (std::ssize(hosts_.get_hosts()) == kCopyCount && count_hosts(is_lost) == kCopyCount - 1) {
+    return fmt::format(
+        "{0}; unless a command has taken the volume from {2}, run `remora volume attach {1} --host "
+        "{2} --force`",
+        reason, record_.name(), record_.attachment().host());
+  }
   for (const MemberView& member : members_) {
     if (std::ranges::count(report_->awaited_witness_ids(), member.id.value()) != 0)
       reason += fmt::format("; {}: {}", member.host->name, describe_witness_remedy(member));

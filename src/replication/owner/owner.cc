@@ -95,6 +95,8 @@ void Owner::submit_claim(const Claim& claim, const CommandContext& command) {
             record.attachment().id() != attachment_.id()) {
           record.mutable_successor()->set_cause(cause);
         }
+        if (claim.kind == ClaimKind::kAttach || claim.kind == ClaimKind::kForcedAttach)
+          witnesses_.waive_lost_members(record);
         return claim_epoch(record, attachment_, claim.kind, claim.fence);
       },
       [this](const absl::Status& status) { status.ok() ? start_seal() : end_epoch(status); });
@@ -415,6 +417,16 @@ void Owner::abandon_members(const proto::ChangeMembersRequest& request) {
     if (link != nullptr && link->state == MemberLink::State::kFailed) link->is_abandoned = true;
   }
   if (phase_ == Phase::kTakingOver) takeover_->advance_seal();
+}
+
+void Owner::waive_lost_members(const CommandContext& command) {
+  writer_.submit_command_change(
+      command,
+      [this](proto::VolumeRecord& record) {
+        witnesses_.waive_lost_members(record);
+        return absl::OkStatus();
+      },
+      [](const absl::Status& /*status*/) {});
 }
 
 void Owner::change_members(const proto::ChangeMembersRequest& request, StatusCallback done) {

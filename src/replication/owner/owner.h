@@ -84,6 +84,8 @@ class Owner final : public BlockReader,
   // If serving, stops for good and records that, so that the next takeover serves at once. `done`
   // may run at once, waits for as long as etcd is unavailable, and is dropped if the epoch ends.
   void release_lease(StatusCallback done);
+  // For an `attach --force` that finds this attachment. Needs no swap if no store is lost.
+  void waive_lost_members(const CommandContext& command);
   // For a change that concerns neither ownership nor members.
   void change_settings(const CommandContext& command, RecordWriter::Change change,
                        StatusCallback done) {

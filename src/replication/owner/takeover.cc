@@ -34,11 +34,8 @@ bool Takeover::has_replied(const MemberLink& link) const {
 }
 
 bool Takeover::is_store_lost(const MemberLink& link) const {
-  // The host's record alone cannot show a loss within the boot in which the member was chosen.
-  if (link.is_reported_lost) return true;
-  const proto::Member& member = link.member;
-  const proto::HostRecord host = host_.directory.get_host(member.host());
-  return host.boot_count() > member.boot_count() && !metadata::has_store(host, member.store_id());
+  return link.is_reported_lost ||
+         metadata::has_lost_store(host_.directory.get_host(link.member.host()), link.member);
 }
 
 bool Takeover::is_missing(const MemberLink& link) const {

@@ -3,6 +3,8 @@
 #include <functional>
 #include <utility>
 
+#include "metadata/host_stores.h"
+#include "replication/record/ownership_state.h"
 #include "replication/record/witnesses.h"
 
 namespace remora {
@@ -18,15 +20,29 @@ bool WitnessQuorum::is_voter(const MemberLink& link) const {
 }
 
 // The lost stores may have been a later owner's quorum, and may have been replaced one by one. In a
-// cluster of three hosts, such an owner cannot have committed a write without the third.
+// cluster of three hosts, such an owner cannot have committed a write without the third. It can
+// have fenced the record's guest, unless a command has given that guest the volume since the loss.
 MemberMask WitnessQuorum::find_expected_members() const {
   const MemberMask kept = links_.select([](const MemberLink& link) { return !link.is_abandoned; });
   const MemberMask lost = kept & links_.select([this](const MemberLink& link) {
     return link.is_reported_lost && is_possible_witness(record_, link.member);
   });
-  const uint32_t lost_host_limit =
-      host_.directory.count_hosts() == size_t{kCopyCount} ? kCopyCount : record_.witness_quorum();
+  const MemberMask waived = links_.select(
+      [this](const MemberLink& link) { return link.member.is_waived() || !has_guest(record_); });
+  const bool is_loss_waived =
+      host_.directory.count_hosts() == size_t{kCopyCount} && (lost & ~waived) == 0;
+  const uint32_t lost_host_limit = is_loss_waived ? kCopyCount : record_.witness_quorum();
   return std::cmp_less(links_.count_hosts(lost), lost_host_limit) ? kept & ~lost : kept;
+}
+
+void WitnessQuorum::waive_lost_members(proto::VolumeRecord& record) const {
+  for (proto::Member& member : *record.mutable_members()) {
+    const MemberLink* link = links_.find_link(ReplicaId(member.replica_id()));
+    if ((link != nullptr && link->is_reported_lost) ||
+        metadata::has_lost_store(host_.directory.get_host(member.host()), member)) {
+      member.set_is_waived(true);
+    }
+  }
 }
 
 bool WitnessQuorum::has_quorum(LinkPredicate has_voted) const {

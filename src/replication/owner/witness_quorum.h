@@ -29,6 +29,8 @@ class WitnessQuorum {
   // Returns the failed witnesses that may return, if the others are too few for a quorum, or for a
   // seal if `is_sealing`.
   MemberMask find_awaited_witnesses(bool is_sealing) const;
+  // For the swap of a command that gives the volume to a guest.
+  void waive_lost_members(proto::VolumeRecord& record) const;
 
  private:
   bool is_voter(const MemberLink& link) const;

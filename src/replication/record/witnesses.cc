@@ -14,6 +14,7 @@ int count_witness_hosts(const proto::VolumeRecord& record) {
 
 void mark_unannounced(proto::VolumeRecord& record, proto::Member& member) {
   member.set_is_unannounced(true);
+  member.clear_is_waived();  // Its store has been readmitted.
   record.set_membership_version(record.membership_version() + 1);
 }
 
