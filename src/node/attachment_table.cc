@@ -407,6 +407,7 @@ void AttachmentTable::sweep_entries() {
     if (is_expired && entry.meter) erased_counters_.add_counters(entry.meter->get_counters());
     iterator = is_expired ? entries_.erase(iterator) : std::next(iterator);
   }
+  snapshot_exports_.erase_unused_exports();
   for (const VolumeId id : std::exchange(volumes_to_refresh_, {})) refresh_volume(id);
   sweep_timer_.start(kSweepInterval, [this] { sweep_entries(); });
 }

@@ -2,7 +2,6 @@
 
 #include "base/status_macros.h"
 #include "metadata/snapshots.h"
-#include "replication/attachment/snapshot_device.h"
 #include "replication/snapshot/host_readers.h"
 
 namespace remora {
@@ -14,6 +13,10 @@ absl::StatusOr<bool> SnapshotExports::reconcile_volume(const metadata::Versioned
   for (const proto::Snapshot& snapshot : record.snapshots()) {
     if (std::ranges::count(snapshot.attached_hosts(), host_.host_name) == 0) continue;
     if (const auto entry = entries_.find(snapshot.id()); entry != entries_.end()) {
+      if (!entry->second.device->has_reader() && entry->second.revision < volume.revision) {
+        entry->second.device->set_reader(open_content_reader(host_, record, snapshot));
+        has_opened = true;
+      }
       entry->second.revision = std::max(entry->second.revision, volume.revision);
       continue;
     }
@@ -31,19 +34,31 @@ absl::StatusOr<bool> SnapshotExports::reconcile_volume(const metadata::Versioned
                      Entry{volume_id, volume.revision, std::move(device), std::move(sockets)});
     has_opened = true;
   }
-  std::erase_if(entries_, [&](const auto& entry) {
-    return entry.second.volume_id == volume_id && entry.second.revision < volume.revision;
-  });
+  for (auto& [snapshot_id, entry] : entries_) {
+    if (entry.volume_id == volume_id && entry.revision < volume.revision)
+      entry.device->set_reader(nullptr);
+  }
+  erase_unused_exports();
   return has_opened;
 }
 
 void SnapshotExports::close_exports(VolumeId id) {
-  std::erase_if(entries_, [id](const auto& entry) { return entry.second.volume_id == id; });
+  for (auto& [snapshot_id, entry] : entries_) {
+    if (entry.volume_id == id) entry.device->set_reader(nullptr);
+  }
+  erase_unused_exports();
+}
+
+void SnapshotExports::erase_unused_exports() {
+  std::erase_if(entries_, [](const auto& entry) {
+    return !entry.second.device->has_reader() && entry.second.sockets->get_connection_count() == 0;
+  });
 }
 
 ExportAddresses SnapshotExports::get_addresses(uint64_t snapshot_id) const {
   const auto entry = entries_.find(snapshot_id);
-  return entry == entries_.end() ? ExportAddresses() : entry->second.sockets->get_addresses();
+  if (entry == entries_.end() || !entry->second.device->has_reader()) return {};
+  return entry->second.sockets->get_addresses();
 }
 
 std::vector<VolumeId> SnapshotExports::list_volumes() const {

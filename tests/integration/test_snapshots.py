@@ -95,6 +95,41 @@ def test_detach_from_an_unknown_host_is_refused_unless_it_has_the_attachment(clu
     cluster.run("snapshot delete db@first")
 
 
+def test_client_of_a_detached_snapshot_gets_errors_on_its_connection(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run("snapshot create db@first")
+    handle = open_snapshot(cluster, "db@first")
+    cluster.run("snapshot detach db@first --host host1")
+    with pytest.raises(nbd.Error):
+        handle.pread(BLOCK_BYTES, 0)
+    assert handle.aio_is_ready()  # A vhost-user guest would wait for a closed socket.
+    check_snapshots(cluster, {"db@first": bytes(guest.expected)})
+
+
+def test_attached_snapshot_prevents_a_forced_deletion_only_while_its_host_is_up(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run("snapshot create db@first")
+    guest.volume.run("detach")
+    handle = open_snapshot(cluster, "db@first")
+    with pytest.raises(CommandError, match="attached to host 'host1'"):
+        guest.volume.run("delete", "--force")
+    assert handle.pread(MIB, 0) == guest.expected
+    cluster.kill("host1")
+    wait_until(lambda: not cluster.get_host("host1")["is_up"], description="host1 to be down")
+    guest.volume.run("delete", "--force")
+
+
+def test_host_with_an_attached_snapshot_is_fenced(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    Volume(cluster, "image", MIB)
+    cluster.run("snapshot create image@first")
+    cluster.run("snapshot attach image@first --host host0")
+    cluster.kill("host0")
+    wait_until(lambda: not cluster.get_host("host0")["is_up"], description="host0 to be down")
+    cluster.run("host fence host0")
+    assert guest.volume.get_status()["owner"] is None
+
+
 def test_drain_finishes_after_an_attach_of_a_snapshot(cluster):
     guest = create_filled_guest(cluster, MIB)
     cluster.run("snapshot create db@first")

@@ -216,61 +216,65 @@ void VolumeCommands::delete_volume(const proto::NamedVolumeRequest& request,
 
 // The host of a remaining attachment ends it when it sees its key disappear.
 void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done) {
-  context_.catalog.read_volume(
-      volume, [this, deletion = std::move(deletion),
-               done = std::move(done)](const absl::StatusOr<VersionedVolume>& current) mutable {
-        if (absl::IsNotFound(current.status())) return confirm_deletion(deletion, std::move(done));
-        if (!current.ok()) return done(current.status());
-        deletion.last_volume = *current;
-        const proto::VolumeRecord& record = current->record;
-        if (deletion.requires_importing && !record.is_importing()) {
-          return done(absl::FailedPreconditionError(
-              fmt::format("an import or restore has completed volume '{}'", record.name())));
-        }
-        if (record.has_missing_proof() && !deletion.is_forced) {
-          return done(metadata::check_record_is_proven(record));
-        }
-        if (is_host_being_fenced(record, record.attachment().host()) && !deletion.is_forced) {
-          return done(absl::FailedPreconditionError(
-              fmt::format("volume '{}' may be served by host '{}' or by its migration's "
-                          "destination until the fence has finished",
-                          record.name(), record.attachment().host())));
-        }
-        if (has_guest(record) && !deletion.is_forced) {
-          return done(absl::FailedPreconditionError(fmt::format(
-              "volume '{}' is attached to host '{}'; detach it first, or pass --force if "
-              "its takeover cannot finish",
-              record.name(), record.attachment().host())));
-        }
-        for (const proto::Snapshot& snapshot : record.snapshots()) {
-          const absl::Status status = metadata::check_snapshot_is_detached(record, snapshot);
-          if (!status.ok() && !deletion.is_forced) return done(status);
-        }
-        if (deletion.attempt_count++ == kMaxDeletionAttempts) {
-          return done(absl::AbortedError(
-              fmt::format("volume '{}' still exists after {} attempts to delete it", record.name(),
-                          kMaxDeletionAttempts)));
-        }
-        // Both checks may wait for silent hosts, so they run concurrently.
-        auto delete_if_unserved = join_checks(
-            [this, current, deletion, done = std::move(done)](const absl::Status& status) mutable {
-              if (!status.ok()) return done(status);
-              execute_deletion(*current, deletion, std::move(done));
-            });
-        check_for_lost_snapshots(context_, *current, deletion.is_forced, delete_if_unserved);
-        const auto salvage = salvages_.find(VolumeId(record.id()));
-        if (!deletion.is_forced || salvage == salvages_.end() ||
-            salvage->second.opened_epoch != record.opened_epoch())
-          return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
-        // The silent hosts may have returned to the owner only.
-        find_write_above(context_, record, salvage->second.end_sequence,
-                         [this, record, time = salvage->second.time,
-                          done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
-                           check_unserved(context_, record,
-                                          has_later_commit ? std::nullopt : std::optional(time),
-                                          std::move(done));
-                         });
-      });
+  context_.catalog.read_volume(volume, [this, deletion = std::move(deletion),
+                                        done = std::move(done)](
+                                           const absl::StatusOr<VersionedVolume>& current) mutable {
+    if (absl::IsNotFound(current.status())) return confirm_deletion(deletion, std::move(done));
+    if (!current.ok()) return done(current.status());
+    deletion.last_volume = *current;
+    const proto::VolumeRecord& record = current->record;
+    if (deletion.requires_importing && !record.is_importing()) {
+      return done(absl::FailedPreconditionError(
+          fmt::format("an import or restore has completed volume '{}'", record.name())));
+    }
+    if (record.has_missing_proof() && !deletion.is_forced) {
+      return done(metadata::check_record_is_proven(record));
+    }
+    if (is_host_being_fenced(record, record.attachment().host()) && !deletion.is_forced) {
+      return done(absl::FailedPreconditionError(
+          fmt::format("volume '{}' may be served by host '{}' or by its migration's "
+                      "destination until the fence has finished",
+                      record.name(), record.attachment().host())));
+    }
+    if (has_guest(record) && !deletion.is_forced) {
+      return done(absl::FailedPreconditionError(
+          fmt::format("volume '{}' is attached to host '{}'; detach it first, or pass --force if "
+                      "its takeover cannot finish",
+                      record.name(), record.attachment().host())));
+    }
+    for (const proto::Snapshot& snapshot : record.snapshots()) {
+      const absl::Status status = metadata::check_snapshot_is_detached(record, snapshot);
+      const auto is_up = [this](const auto& host) { return context_.hosts.get_host(host).is_up; };
+      if (!status.ok() &&
+          (!deletion.is_forced || std::ranges::any_of(snapshot.attached_hosts(), is_up))) {
+        return done(status);
+      }
+    }
+    if (deletion.attempt_count++ == kMaxDeletionAttempts) {
+      return done(
+          absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
+                                         record.name(), kMaxDeletionAttempts)));
+    }
+    // Both checks may wait for silent hosts, so they run concurrently.
+    auto delete_if_unserved = join_checks(
+        [this, current, deletion, done = std::move(done)](const absl::Status& status) mutable {
+          if (!status.ok()) return done(status);
+          execute_deletion(*current, deletion, std::move(done));
+        });
+    check_for_lost_snapshots(context_, *current, deletion.is_forced, delete_if_unserved);
+    const auto salvage = salvages_.find(VolumeId(record.id()));
+    if (!deletion.is_forced || salvage == salvages_.end() ||
+        salvage->second.opened_epoch != record.opened_epoch())
+      return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
+    // The silent hosts may have returned to the owner only.
+    find_write_above(context_, record, salvage->second.end_sequence,
+                     [this, record, time = salvage->second.time,
+                      done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
+                       check_unserved(context_, record,
+                                      has_later_commit ? std::nullopt : std::optional(time),
+                                      std::move(done));
+                     });
+  });
 }
 
 // A takeover changes the record before it serves, which fails the transaction.

@@ -168,6 +168,7 @@ void check_host_has_no_guest(Context context, const Lifetime& lifetime, const st
                              EmptyCallback done) {
   const auto check_entries = [](const std::vector<KeyValue>& entries, EmptyCallback done) {
     for (const KeyValue& entry : entries) {
+      if (entry.value.empty()) continue;  // The host serves only snapshots of the volume.
       const auto attachment = metadata::decode_value<proto::Attachment>(entry);
       if (attachment.ok() && attachment->is_internal()) continue;
       return done(absl::FailedPreconditionError(

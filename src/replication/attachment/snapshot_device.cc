@@ -18,6 +18,20 @@ void SnapshotDevice::Source::read(const ReadQuery& query, BlockReader::Completio
   reader_->list_blocks(blocks, Sequence(), std::move(finish));
 }
 
+void SnapshotDevice::set_reader(std::unique_ptr<SnapshotReader> reader) {
+  reads_.set_reader(nullptr);
+  source_.reset();
+  if (reader) reads_.set_reader(&source_.emplace(std::move(reader)));
+  schedule_failure();
+}
+
+void SnapshotDevice::schedule_failure() {
+  if (has_reader()) return;
+  loop_.defer(lifetime_.guard([this] {
+    if (!has_reader()) reads_.fail_requests();
+  }));
+}
+
 void SnapshotDevice::refuse_write(Completion done) {
   loop_.defer(lifetime_.guard([done = std::move(done)]() mutable { done(IoError::kNotOwner); }));
 }
