@@ -218,6 +218,9 @@ absl::Status dispatch_operation(const fs::path& cluster_directory,
                                 const LibvirtLinks& links) {
   if (arguments.operation == "release") return release_domain(cluster_directory, domain, links);
   if (domain.volumes.empty()) return absl::OkStatus();
+  // A hot-plug can give a running domain such a disk, so only a new instance is refused.
+  if (!domain.shared_volume.empty() && arguments.operation != "record")
+    return absl::InvalidArgumentError("two disks use volume " + domain.shared_volume);
   // libvirt runs no `release` if it fails before `prepare`, so these two attach nothing.
   if (arguments.operation == "migrate") return links.mark_incoming(kWithSource);
   if (arguments.operation == "restore") {

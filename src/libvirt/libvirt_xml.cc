@@ -75,14 +75,16 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
     return absl::InvalidArgumentError(
         fmt::format("expected a UUID in /domain/uuid, found '{}'", domain.uuid));
   }
+  std::map<std::string, pugi::xml_node> disks;  // By volume name.
   for (const pugi::xpath_node& socket : document.select_nodes(kDiskSocketsQuery)) {
     const fs::path relative_path =
         fs::path(socket.attribute().value()).lexically_normal().lexically_relative(link_directory);
     if (relative_path.empty() || *relative_path.begin() == "..") continue;
     REMORA_ASSIGN_OR_RETURN(const auto volume, parse_link_path(relative_path, link_directory));
-    if (!domain.volumes.insert(volume).second) {
-      return absl::InvalidArgumentError(fmt::format("two disks use volume {}", volume));
-    }
+    // A block job repeats a disk's source in <mirror>.
+    const pugi::xml_node disk = socket.parent().select_node("ancestor::disk").node();
+    if (disks.try_emplace(volume, disk).first->second != disk) domain.shared_volume = volume;
+    if (!domain.volumes.insert(volume).second) continue;
     if (relative_path.filename() == kVhostUserLinkName) {
       domain.vhost_user_sockets.push_back(link_directory / relative_path);
     } else {

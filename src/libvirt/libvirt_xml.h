@@ -23,6 +23,7 @@ struct LibvirtDomain {
   std::string name;
   std::string uuid;  // Safe as a file name.
   std::set<std::string> volumes;
+  std::string shared_volume;  // One that two disks use, or empty.
   std::vector<std::filesystem::path> vhost_user_sockets;
   std::map<std::string, std::filesystem::path> nbd_sockets;  // By volume name.
   AttachmentIds attachment_ids;  // From the metadata, which may be absent.
@@ -35,7 +36,7 @@ struct LibvirtDomain {
 
 bool is_uuid(const std::string& text);
 
-// Fails if a disk has any other socket inside `link_directory`, or two disks use one volume.
+// Fails if a disk has any other socket inside `link_directory`.
 absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
                                                    const std::filesystem::path& link_directory);
 

@@ -50,14 +50,24 @@ TEST(LibvirtXmlTest, IgnoresOtherDisksAndDevices) {
   EXPECT_THAT(domain->volumes, ElementsAre());
 }
 
-TEST(LibvirtXmlTest, RejectsMisspelledSocketsAndRepeatedVolumes) {
+TEST(LibvirtXmlTest, ReportsAVolumeOfTwoDisksButNotOneThatAMirrorRepeats) {
+  EXPECT_EQ(parse_devices(make_disk("/run/links/db/nbd") + make_disk("/run/links/db/vhost-user"))
+                ->shared_volume,
+            "db");
+  const std::string source = "<source><host socket='/run/links/db/nbd'/></source>";
+  const auto domain = parse_devices(
+      fmt::format("<disk><backingStore>{0}</backingStore><mirror>{0}</mirror></disk>", source));
+  ASSERT_TRUE(domain.ok()) << domain.status();
+  EXPECT_EQ(domain->shared_volume, "");
+  EXPECT_THAT(domain->volumes, ElementsAre("db"));
+}
+
+TEST(LibvirtXmlTest, RejectsMisspelledSockets) {
   const std::pair<std::string, std::string> cases[] = {
       {make_disk("/run/links/db"), "expected /run/links/VOLUME/nbd or"},
       {make_disk("/run/links/db/vhost"), "has the socket /run/links/db/vhost;"},
       {make_disk("/run/links/nbd"), "volume name"},
       {make_disk("/run/links/a/b/nbd"), "volume name"},
-      {make_disk("/run/links/db/nbd") + make_disk("/run/links/db/vhost-user"),
-       "two disks use volume db"},
       {"<disk>", "invalid at byte"}};
   for (const auto& [devices, message] : cases) {
     EXPECT_THAT(parse_devices(devices).status().ToString(), HasSubstr(message)) << devices;

@@ -36,6 +36,10 @@ class HotPlugDomain(Domain):
             qemu.stdout.readline()
             yield
 
+    def plug_second_disk(self, name):
+        disk = f"<disk><source><host socket='{self._sockets[name]}'/></source></disk>"
+        self._xml = self._xml.replace("</devices>", disk + "</devices>")
+
     def unplug_disk(self, name):
         self.handles.pop(name).shutdown()
         self._xml = self._xml.replace(str(self._sockets.pop(name)), "/unplugged")
