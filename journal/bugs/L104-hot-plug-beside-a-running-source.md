@@ -17,4 +17,8 @@ and fails until that source has confirmed its exit or the destination has writte
 
 **Cost.** A domain with one volume that has not written since its migration now also needs its source's confirmation for a hot-plug.
 
+**A regression.** Version 0.5.0 recorded the source's exit only by removing the lists. So a domain with several volumes that had arrived under it was refused while that source
+was down. Absent lists now count as proof again (`test_removed_lists_of_the_previous_release_prove_the_exit_of_the_source`). For a single volume no proof exists, and the error names
+`attach --force`, which fences the source and keeps the guest.
+
 **Test.** `test_only_volume_admits_no_other_while_its_source_can_regain_it`.

@@ -13,16 +13,6 @@
 namespace remora::libvirt {
 namespace {
 
-// Repeats `attempt` with exponential backoff. Returns its last error once `qemu` has exited.
-absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt,
-                              Duration max_delay = 10s) {
-  Backoff backoff(25ms, max_delay);
-  while (true) {
-    absl::Status status = attempt();
-    if (status.ok() || qemu.wait_for_exit(backoff.take_delay())) return status;
-  }
-}
-
 // Polls, because a command that waited for the migration would occupy one of libvirtd's threads.
 void wait_for_memory_copy(const StartedDomain& started) {
   constexpr Duration kPollInterval = 25ms;
@@ -71,21 +61,42 @@ AttachmentIds list_linked_ids(const LibvirtLinks& links) {
   return ids;
 }
 
+AttachmentIds list_memory_snapshot_ids(const LibvirtLinks& links) {
+  AttachmentIds ids;
+  for (const std::string& volume : links.list_claimed_volumes()) {
+    if (const uint64_t id = links.get_memory_snapshot_id(volume)) ids[volume] = id;
+  }
+  return ids;
+}
+
 absl::StatusOr<AttachmentIds> read_no_writer_ids(const AttachmentIds& /*attachment_ids*/) {
   return AttachmentIds();
 }
 
 }  // namespace
 
+absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt,
+                              Duration max_delay) {
+  Backoff backoff(25ms, max_delay);
+  while (true) {
+    absl::Status status = attempt();
+    if (status.ok() || qemu.wait_for_exit(backoff.take_delay())) return status;
+  }
+}
+
 // Concurrent writers need no lock: the last write is followed by a comparison with the links.
 absl::Status write_metadata(const StartedDomain& started, const WriterIdReader& read_writer_ids) {
   while (true) {
     const AttachmentIds ids = list_linked_ids(started.links);
+    const AttachmentIds snapshot_ids = list_memory_snapshot_ids(started.links);
     REMORA_ASSIGN_OR_RETURN(const AttachmentIds writer_ids, read_writer_ids(ids));
     if (started.qemu.wait_for_exit(0s)) return absl::AbortedError("the domain's QEMU has exited");
-    REMORA_RETURN_IF_ERROR(
-        started.virsh.set_metadata(started.domain.uuid, format_metadata(ids, writer_ids)));
-    if (list_linked_ids(started.links) == ids) return absl::OkStatus();
+    REMORA_RETURN_IF_ERROR(started.virsh.set_metadata(
+        started.domain.uuid, format_metadata(ids, writer_ids, snapshot_ids)));
+    if (list_linked_ids(started.links) == ids &&
+        list_memory_snapshot_ids(started.links) == snapshot_ids) {
+      return absl::OkStatus();
+    }
   }
 }
 
@@ -100,6 +111,9 @@ absl::Status exclude_migration_source(const StartedDomain& started) {
     if (links.has_incoming_list(volume) || (source_id != 0 && !links.is_source_excluded(volume)))
       volumes.insert(volume);
   }
+  // The removal of the lists is proof too, and version 0.5.0 has left no other.
+  const bool had_lists =
+      std::ranges::count_if(source_ids, [](const auto& entry) { return entry.second != 0; }) > 1;
   std::atomic<bool> has_written = false;
   const auto check_source = [&](PlacementClient& client,
                                 const std::string& volume) -> absl::Status {
@@ -112,13 +126,16 @@ absl::Status exclude_migration_source(const StartedDomain& started) {
     if (is_attachment(owner, source_ids.at(volume)) || attachments->has_running_takeover() ||
         may_have_vm(attachments->source())) {
       return absl::UnavailableError(
-          fmt::format("the source of the last migration of domain {} has not confirmed its exit, "
-                      "and may still use volume {}",
-                      started.domain.name, volume));
+          fmt::format("the source of the last migration of domain {0} has not confirmed its exit, "
+                      "and may still use volume {1}; if it is lost, run `remora volume attach {1} "
+                      "--host {2} --force`",
+                      started.domain.name, volume, started.host));
     }
     return absl::OkStatus();
   };
-  absl::Status status = run_for_each_volume(started.cluster_directory, volumes, check_source);
+  absl::Status status = had_lists && !has_list
+                            ? absl::OkStatus()
+                            : run_for_each_volume(started.cluster_directory, volumes, check_source);
   // While the lists exist, the daemon has not made the migration final for every volume.
   if (!status.ok() && (has_list || !has_written)) return status;
   // The links may belong to the domain's next instance.

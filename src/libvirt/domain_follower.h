@@ -20,6 +20,10 @@ struct StartedDomain {
   const VirshProxy& virsh;
 };
 
+// Repeats `attempt` with exponential backoff. Returns its last error once `qemu` has exited.
+absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt,
+                              Duration max_delay = 10s);
+
 using WriterIdReader = std::function<absl::StatusOr<AttachmentIds>(const AttachmentIds&)>;
 
 // Names the attachments of all linked volumes in the domain's metadata, with their previous

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "libvirt/guest_exit.h"
+#include "metadata/writer_ids.h"
 
 namespace remora::libvirt {
 namespace {
@@ -97,13 +98,29 @@ AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_di
   return ids;
 }
 
+uint64_t get_saved_writer_id(const LibvirtDomain& domain, const std::string& volume) {
+  if (!domain.attachment_ids.contains(volume)) return 0;
+  const auto& snapshot_ids = domain.memory_snapshot_ids;
+  return metadata::get_writer_id(domain.attachment_ids.at(volume),
+                                 snapshot_ids.contains(volume) ? snapshot_ids.at(volume) : 0);
+}
+
 absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,
                                           const proto::VolumeAttachments& attachments) {
   // With a migration id, the metadata is still that of the migration's source.
   const bool has_id = domain.attachment_ids.contains(volume) && domain.migration_id.empty();
   const uint64_t id = has_id ? domain.attachment_ids.at(volume) : 0;
   if (attachments.has_owner()) {
-    if (attachments.owner().attachment_id() == id) return absl::OkStatus();
+    if (attachments.owner().attachment_id() == id) {
+      if (metadata::get_writer_id(id, attachments.owner().memory_snapshot_id()) ==
+          get_saved_writer_id(domain, volume)) {
+        return absl::OkStatus();
+      }
+      return make_restore_error(
+          fmt::format("the saved state of domain {} may be older than volume {}: its instance "
+                      "has run after a memory snapshot",
+                      domain.name, volume));
+    }
     return absl::FailedPreconditionError(fmt::format(
         "volume {} is attached to host {}; it must be detached before domain {} is restored",
         volume, attachments.owner().host(), domain.name));
@@ -117,7 +134,7 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
                     volume, domain.name));
   }
   const uint64_t writer_id = attachments.last_writer_id();
-  if (has_id && writer_id == id) return absl::OkStatus();
+  if (has_id && writer_id == get_saved_writer_id(domain, volume)) return absl::OkStatus();
   if (!domain.previous_writer_ids.contains(volume)) {
     return make_restore_error(fmt::format(
         "the saved state of domain {} may be older than volume {}: its metadata names no writer",
@@ -127,7 +144,7 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
     return absl::OkStatus();
   return make_restore_error(fmt::format(
       "the saved state of domain {} is older than volume {}: last_writer_id={:#x} differs from "
-      "attachment_id={:#x}",
+      "attachment_id={:#x}, so another instance has written, or this one after a memory snapshot",
       domain.name, volume, writer_id, id));
 }
 

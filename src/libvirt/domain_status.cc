@@ -57,8 +57,14 @@ absl::StatusOr<DomainStatus> parse_domain_status(const std::string& status_xml) 
   if (!document.load_string(status_xml.c_str()) || document.child("domstatus").empty())
     return absl::InvalidArgumentError("expected XML with the root element <domstatus>");
   const pugi::xml_node status = document.child("domstatus");
-  const uint64_t job_id = status.child("job").attribute("asyncStarted").as_ullong();
-  return DomainStatus{get_incoming_phase(status), {get_outgoing_phase(status), job_id}};
+  const pugi::xml_node job = status.child("job");
+  return DomainStatus{
+      .incoming_phase = get_incoming_phase(status),
+      .outgoing = {get_outgoing_phase(status), job.attribute("asyncStarted").as_ullong()},
+      .has_snapshot_job = has_value(job, "async", {"snapshot"}),
+      .is_unpaused = has_value(status, "state", {"running"}) &&
+                     has_value(status, "reason", {"unpaused"}) &&
+                     has_value(job, "async", {"", "none"})};
 }
 
 absl::Status log_kill_reason(const std::string& domain_name, const std::string& volume,

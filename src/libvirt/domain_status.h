@@ -21,6 +21,8 @@ enum class IncomingPhase : char {
 struct DomainStatus {
   IncomingPhase incoming_phase;
   OutgoingStatus outgoing;
+  bool has_snapshot_job = false;
+  bool is_unpaused = false;  // It runs without a job after a pause, as after a memory snapshot.
 };
 
 std::string get_status_path(const std::string& pid_directory, const std::string& domain_name);

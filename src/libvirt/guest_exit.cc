@@ -52,6 +52,23 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
   return client.call_idempotent(rpc::kListAttachments, request);
 }
 
+absl::Status record_memory_snapshot(PlacementClient& client, const std::string& volume,
+                                    const std::string& host, const std::string& domain_uuid,
+                                    uint64_t snapshot_id) {
+  const auto attachments = list_attachments(client, volume);
+  if (!attachments.ok())
+    return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
+  const Entry& owner = attachments->owner();
+  if (owner.host() != host || !owner.is_for_domain() || owner.memory_snapshot_id() == snapshot_id)
+    return absl::OkStatus();
+  proto::AttachVolumeRequest request;
+  request.set_name(volume);
+  request.set_host(host);
+  request.mutable_vm()->set_uuid(domain_uuid);
+  request.mutable_vm()->set_memory_snapshot_id(snapshot_id);
+  return client.call_once(rpc::kAttachVolume, request).status();
+}
+
 absl::Status end_attachment(PlacementClient& client, const std::string& volume,
                             const std::string& host, uint64_t attachment_id,
                             const std::string& domain_uuid) {
@@ -165,6 +182,10 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
       (attempt == Attempt::kDelayed && attachments.destination().domain().is_claimed());
   if (attachments.has_destination() && awaits_destination) {
     return absl::UnavailableError("the destination's VM may be reconnecting");
+  }
+  if (state.memory_snapshot_id != 0) {
+    REMORA_RETURN_IF_ERROR(
+        record_memory_snapshot(client, volume, host_, domain_uuid_, state.memory_snapshot_id));
   }
   REMORA_RETURN_IF_ERROR(end_attachment(client, volume, host_, state.attachment_id));
   // The source may have aborted the migration since the listing; the detach then changed nothing.

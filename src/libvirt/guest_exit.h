@@ -26,6 +26,10 @@ absl::Status complete_migration(PlacementClient& client, const std::string& volu
 // Aborts the migration to `attachment_id`. Does nothing if that attachment has ended.
 absl::Status cancel_migration(PlacementClient& client, const std::string& volume,
                               uint64_t attachment_id);
+// Records `snapshot_id` in the domain's attachment. Does nothing if `host` has none any more.
+absl::Status record_memory_snapshot(PlacementClient& client, const std::string& volume,
+                                    const std::string& host, const std::string& domain_uuid,
+                                    uint64_t snapshot_id);
 // Leaves any other attachment alone. `domain_uuid` authorizes a detach from another host.
 absl::Status end_attachment(PlacementClient& client, const std::string& volume,
                             const std::string& host, uint64_t attachment_id,
@@ -57,6 +61,11 @@ class GuestExit {
     states_[volume].excluded_source_id = is_source_excluded ? source_id : 0;
   }
 
+  // The release records `id` before a detach, since the snapshot's watcher may have failed to.
+  void set_memory_snapshot_id(const std::string& volume, uint64_t id) {
+    states_[volume].memory_snapshot_id = id;
+  }
+
   // Ends every attachment of `volumes` on this host:
   //
   //   - A migration away from it is completed if its destination has the VM.
@@ -80,6 +89,7 @@ class GuestExit {
     uint64_t attachment_id = 0;
     uint64_t source_attachment_id = 0;
     uint64_t excluded_source_id = 0;
+    uint64_t memory_snapshot_id = 0;
     uint64_t recipient_attachment_id = 0;  // This object has tried to pass the volume to it.
   };
 

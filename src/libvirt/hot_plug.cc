@@ -12,6 +12,7 @@
 #include "libvirt/domain_release.h"
 #include "libvirt/hook_user.h"
 #include "libvirt/parallel_volumes.h"
+#include "libvirt/snapshot_watcher.h"
 #include "os/subprocess.h"
 
 namespace remora::libvirt {
@@ -147,6 +148,8 @@ absl::StatusOr<bool> change_running_domain(const fs::path& cluster_directory,
                                            VolumeChange change_volume) {
   closefrom(STDERR_FILENO + 1);  // The monitor must not hold a lock or pipe of the caller.
   REMORA_ASSIGN_OR_RETURN(const VirshProxy virsh, VirshProxy::start(arguments.pid_directory));
+  REMORA_ASSIGN_OR_RETURN(const VirshProxy watcher_virsh,
+                          VirshProxy::start(arguments.pid_directory));
   // If this process still runs under the lock, the XML, which is read later, is of its instance.
   const std::string pid_path = get_pid_path(arguments.pid_directory, arguments.domain_name);
   REMORA_ASSIGN_OR_RETURN(const std::optional<Process> qemu, Process::find(pid_path));
@@ -172,6 +175,9 @@ absl::StatusOr<bool> change_running_domain(const fs::path& cluster_directory,
     });
   }));
   REMORA_RETURN_IF_ERROR(run_with_lock(started, arguments, start_missing_monitor));
+  REMORA_RETURN_IF_ERROR(
+      start_snapshot_watcher({cluster_directory, host, domain, links, *qemu, watcher_virsh},
+                             get_status_path(arguments.pid_directory, domain.name)));
   return true;
 }
 

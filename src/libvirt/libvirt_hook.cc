@@ -20,6 +20,7 @@
 #include "libvirt/libvirt_xml.h"
 #include "libvirt/mirror_watcher.h"
 #include "libvirt/parallel_volumes.h"
+#include "libvirt/snapshot_watcher.h"
 #include "libvirt/start_watcher.h"
 
 namespace remora::libvirt {
@@ -41,10 +42,13 @@ absl::Status check_saved_domain(const fs::path& cluster_directory, const Libvirt
   for (const std::string& volume : domain.volumes) writers[volume] = {};
   const auto check_volume = [&](PlacementClient& client,
                                 const std::string& volume) -> absl::Status {
-    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+    const uint64_t unrecorded_id = links.get_pending_memory_snapshot_id(volume);
+    REMORA_ASSIGN_OR_RETURN(auto attachments, list_attachments(client, volume));
+    if (unrecorded_id != 0 && attachments.has_owner())
+      attachments.mutable_owner()->set_memory_snapshot_id(unrecorded_id);
     writers.at(volume) = {attachments.last_writer_id()};
     if (domain.attachment_ids.contains(volume))
-      writers.at(volume).insert(domain.attachment_ids.at(volume));
+      writers.at(volume).insert(get_saved_writer_id(domain, volume));
     return check_saved_state_is_current(domain, volume, attachments);
   };
   REMORA_RETURN_IF_ERROR(retry_transient_errors(Deadline::clock::now() + start_timeout, [&] {
@@ -177,6 +181,7 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
 // first.
 struct Proxies {
   std::optional<VirshProxy> monitor;
+  std::optional<VirshProxy> snapshots;
   std::optional<VirshProxy> follower;
   std::optional<VirshProxy> watcher;
 };
@@ -184,7 +189,7 @@ struct Proxies {
 absl::StatusOr<Proxies> start_proxies(const std::string& pid_directory) {
   closefrom(STDERR_FILENO + 1);  // The monitor must not hold a lock or pipe of the hook's caller.
   Proxies proxies;
-  for (auto* proxy : {&proxies.monitor, &proxies.follower, &proxies.watcher}) {
+  for (auto* proxy : {&proxies.monitor, &proxies.snapshots, &proxies.follower, &proxies.watcher}) {
     REMORA_ASSIGN_OR_RETURN(*proxy, VirshProxy::start(pid_directory));
   }
   return proxies;
@@ -208,8 +213,11 @@ absl::Status start_background_processes(const fs::path& cluster_directory,
   proxies.follower.reset();
   // A domain that is saved before the follower has set its metadata needs the restore override.
   if (!qemu.is_incoming) std::this_thread::sleep_for(kFollowerStartDelay);
-  return start_domain_monitor(domain, links, get_status_path(arguments.pid_directory, domain.name),
-                              qemu.process, *proxies.monitor);
+  const std::string status_path = get_status_path(arguments.pid_directory, domain.name);
+  REMORA_RETURN_IF_ERROR(start_snapshot_watcher(
+      {cluster_directory, host, domain, links, qemu.process, *proxies.snapshots}, status_path));
+  proxies.snapshots.reset();
+  return start_domain_monitor(domain, links, status_path, qemu.process, *proxies.monitor);
 }
 
 // For every operation but `started`.

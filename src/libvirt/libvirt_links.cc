@@ -1,6 +1,8 @@
 #include "libvirt/libvirt_links.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <sstream>
 
@@ -20,6 +22,7 @@ namespace fs = std::filesystem;
 constexpr const char* kClaimFileName = "domain";
 constexpr const char* kSourceFileName = "source";
 constexpr const char* kExcludedSourceFileName = "excluded";
+constexpr const char* kSnapshotFileName = "snapshot";
 constexpr const char* kNoSourceMark = "no source";
 
 // QEMU's user must be able to follow the links. The daemon checks who connects.
@@ -80,6 +83,7 @@ absl::Status LibvirtLinks::create_claim(const std::string& volume) const {
 
 absl::Status LibvirtLinks::link_sockets(const std::string& volume,
                                         const proto::AttachmentInfo& attachment) const {
+  fs::remove(directory_ / volume / kSnapshotFileName);  // Of an instance without a release.
   REMORA_RETURN_IF_ERROR(replace_link(directory_ / volume / kNbdLinkName,
                                       get_nbd_socket(attachment.nbd_uri()), pid_path_));
   return replace_link(directory_ / volume / kVhostUserLinkName, attachment.vhost_user_socket(),
@@ -115,6 +119,22 @@ absl::Status LibvirtLinks::mark_source_excluded(const std::string& volume,
 bool LibvirtLinks::is_source_excluded(const std::string& volume) const {
   const auto id = read_file(directory_ / volume / kExcludedSourceFileName);
   return id.ok() && parse_attachment_id(*id) == get_source_attachment_id(volume);
+}
+
+absl::Status LibvirtLinks::set_memory_snapshot_id(const std::string& volume, uint64_t id) const {
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(directory_));
+  if (get_attachment_id(volume) == 0) return absl::OkStatus();
+  return replace_file(directory_ / volume / kSnapshotFileName, fmt::format("{:016x}", id), 0600);
+}
+
+uint64_t LibvirtLinks::get_memory_snapshot_id(const std::string& volume) const {
+  return parse_attachment_id(read_file(directory_ / volume / kSnapshotFileName).value_or(""));
+}
+
+std::optional<FileDescriptor> LibvirtLinks::try_lock_claim(const std::string& volume) const {
+  auto directory = open_file(directory_ / volume, O_RDONLY);
+  if (!directory.ok() || flock(directory->get(), LOCK_EX | LOCK_NB) != 0) return std::nullopt;
+  return *std::move(directory);
 }
 
 absl::Status LibvirtLinks::check_pid_path(const std::string& volume) const {
@@ -198,12 +218,13 @@ fs::path LibvirtLinks::get_hot_plug_path() const {
 }
 
 absl::Status LibvirtLinks::mark_pending_release(const std::string& volume) const {
-  return create_file(get_release_path(volume), release_id_);
+  return create_file(get_release_path(volume),
+                     fmt::format("{}/{:016x}", release_id_, get_memory_snapshot_id(volume)));
 }
 
 std::optional<FileDescriptor> LibvirtLinks::lock_pending_release(const std::string& volume) const {
   auto lock = lock_file(get_release_path(volume));
-  if (!lock.ok() || read_file(get_release_path(volume)).value_or("") != release_id_) {
+  if (!lock.ok() || !read_file(get_release_path(volume)).value_or("").starts_with(release_id_)) {
     return std::nullopt;
   }
   return *std::move(lock);
@@ -211,6 +232,11 @@ std::optional<FileDescriptor> LibvirtLinks::lock_pending_release(const std::stri
 
 void LibvirtLinks::remove_pending_release(const std::string& volume) const {
   fs::remove(get_release_path(volume));
+}
+
+uint64_t LibvirtLinks::get_pending_memory_snapshot_id(const std::string& volume) const {
+  const fs::path mark = read_file(get_release_path(volume)).value_or("");
+  return mark.has_parent_path() ? parse_attachment_id(mark) : 0;
 }
 
 fs::path LibvirtLinks::get_release_path(const std::string& volume) const {

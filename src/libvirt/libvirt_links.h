@@ -5,6 +5,7 @@
 //   DIRECTORY/VOLUME/vhost-user    the same path on every host
 //   DIRECTORY/VOLUME/source      the id of the attachment from which the domain migrated here
 //   DIRECTORY/VOLUME/excluded    that id, once the source has exited or its memory is stale
+//   DIRECTORY/VOLUME/snapshot    the attachment's memory_snapshot_id, which etcd may lack
 //   DIRECTORY/.incoming-UUID     the domain is arriving by migration
 //   DIRECTORY/.restore-UUID      the volumes' writers that the domain's `restore` has accepted
 //   DIRECTORY/.hot-plug-UUID     locked while the running domain gains or loses a volume
@@ -55,6 +56,11 @@ class LibvirtLinks {
   absl::Status mark_source_excluded(const std::string& volume, uint64_t source_id) const;
   // False if the domain did not migrate here with the volume.
   bool is_source_excluded(const std::string& volume) const;
+  // See snapshot_watcher.h. The setter does nothing without this domain's links.
+  absl::Status set_memory_snapshot_id(const std::string& volume, uint64_t id) const;
+  uint64_t get_memory_snapshot_id(const std::string& volume) const;
+  // For the process that sets that id. Returns nothing if another one has the lock.
+  std::optional<FileDescriptor> try_lock_claim(const std::string& volume) const;
   // Fails if the volume's sockets are reserved with another pid file than this object's.
   absl::Status check_pid_path(const std::string& volume) const;
   // For linked volumes: see get_incoming_list_path(). A single volume needs no list.
@@ -80,6 +86,8 @@ class LibvirtLinks {
   // Returns nothing unless the volume still has the mark that this object made.
   std::optional<FileDescriptor> lock_pending_release(const std::string& volume) const;
   void remove_pending_release(const std::string& volume) const;
+  // Returns the memory snapshot id that the volume's pending release will record, or zero.
+  uint64_t get_pending_memory_snapshot_id(const std::string& volume) const;
 
   enum class IncomingMark : uint8_t { kAbsent, kWithSource, kWithoutSource };
   absl::Status mark_incoming(IncomingMark mark) const;

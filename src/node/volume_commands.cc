@@ -166,9 +166,14 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
   const bool is_new = attachment == nullptr ||
                       attachment->get_identity().is_internal() != request.is_internal() ||
                       attachment->get_identity().transfer_id() != request.transfer_id();
-  if (is_new) {
+  const bool is_memory_snapshot = request.vm().memory_snapshot_id() != 0;
+  if (is_new && is_memory_snapshot)
+    return responder.fail(make_released_error(host_, volume.record));
+  if (is_new || is_memory_snapshot) {
     const absl::Status status = check_command_is_current(host_, request, volume.record);
     if (!status.ok()) return responder.fail(status);
+  }
+  if (is_new) {
     proto::Attachment identity = make_identity(request.is_internal());
     identity.set_transfer_id(request.transfer_id());
     if (request.has_vm()) *identity.mutable_vm() = request.vm();

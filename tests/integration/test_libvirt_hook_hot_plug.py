@@ -93,6 +93,48 @@ def test_source_that_has_confirmed_its_exit_may_be_down(deployment, volumes):
     assert get_hosts(volumes) == {(None, None)}
 
 
+def test_removed_lists_of_the_previous_release_prove_the_exit_of_the_source(deployment, volumes):
+    deployment.add_host("host3")
+    source = Domain(deployment, "host3").start()
+    destination = HotPlugDomain(deployment, ["data", "log"]).receive_migration()
+    with destination.run_qemu():
+        destination.run_hook("started")
+        source.stop()
+        wait_until(lambda: len(list(destination.link_directory.glob("*/excluded"))) == 2,
+                   description="the background process to record the source's exit")
+        for path in destination.link_directory.glob("*/excluded"):  # Version 0.5.0 writes none.
+            path.unlink()
+        deployment.kill("host3")
+        destination.unplug_disk("log")
+        destination.change_volume("remove-volume", "log")
+        destination.change_volume("add-volume", "log")
+        assert get_hosts(volumes) == {("host0", None)}
+
+
+def test_forced_attach_ends_the_wait_for_the_source_of_the_only_volume(deployment, volumes):
+    deployment.add_host("host3")
+    source = Domain(deployment, "host3", ["data"]).start()
+    destination = HotPlugDomain(deployment, ["data"]).receive_migration()
+    volumes[0].run("migrate", "--to host0 --force")
+    source.disconnect()
+    deployment.kill("host3")
+    with destination.run_qemu():
+        with pytest.raises(CommandError, match="volume attach data --host host0 --force"):
+            destination.change_volume("add-volume", "log")
+        volumes[0].run("attach", "--host host0 --force")
+        destination.change_volume("add-volume", "log")
+        destination.write_all()
+
+
+def test_domain_with_two_disks_on_one_volume_is_released_but_does_not_start(deployment, volumes):
+    domain = HotPlugDomain(deployment, ["data", "log"]).start()
+    domain.plug_second_disk("data")
+    domain.stop()
+    assert get_hosts(volumes) == {(None, None)}
+    with pytest.raises(CommandError, match="two disks use volume data"):
+        domain.start()
+
+
 def test_remove_volume_fails_until_the_volume_is_detached(deployment, volumes):
     deployment.add_host("host3")
     domain = HotPlugDomain(deployment, ["data", "log"]).start()

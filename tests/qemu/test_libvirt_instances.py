@@ -13,7 +13,6 @@ from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.qemu.test_libvirt_incoming import install_earlier_hook
 from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
-from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 site = test_libvirt.site
@@ -179,17 +178,52 @@ def test_saved_domain_is_restored_until_another_instance_has_written(site):
     host.run_virsh("restore", "/run/state", "--xml", "/dev/stdin", stdin=add_restore_override(xml))
 
 
-def test_memory_snapshot_is_not_restored_over_later_writes_of_its_instance(site):
-    host = site.source
+def create_memory_snapshot(host, path):
     host.run_domain_command(
-        "snapshot-create-as", "--no-metadata", "--memspec=file=/run/state",
+        "snapshot-create-as", "--no-metadata", f"--memspec=file={path}",
         *(f"--diskspec={device},snapshot=no" for device in ("vda", "vdb", "vdc")))
     host.wait_for_agent()
+
+
+def list_memory_snapshot_ids(host):
+    return re.findall(r"memory_snapshot_id=.(\w+)", host.run_domain_command("dumpxml"))
+
+
+def test_memory_snapshot_is_not_restored_over_later_writes_of_its_instance(site):
+    host = site.source
+    create_memory_snapshot(host, "/run/state")
     write_block(host, "vdb", "later")
     host.run_domain_command("destroy")
-    with expect_bug("L103", pytest.fail.Exception):
-        with pytest.raises(CommandError, match="older than volume vdb"):
-            host.run_virsh("restore", "/run/state")
+    with pytest.raises(CommandError, match="older than volume vd"):
+        host.run_virsh("restore", "/run/state")
+
+
+def test_only_the_save_after_two_memory_snapshots_is_restored(site):
+    host = site.source
+    for path in ("/run/first", "/run/second"):
+        previous_ids = list_memory_snapshot_ids(host)
+        create_memory_snapshot(host, path)
+        write_block(host, "vdb", "later")
+        wait_until(lambda: list_memory_snapshot_ids(host) != previous_ids,
+                   description="the hook's background process to set the metadata")
+    host.run_domain_command("save", "/run/state")
+    for path in ("/run/first", "/run/second"):
+        with pytest.raises(CommandError, match="older than volume vd"):
+            host.run_virsh("restore", path)
+    host.run_virsh("restore", "/run/state")
+
+
+def test_memory_snapshot_is_not_restored_after_its_instance_was_fenced(site):
+    host = site.source
+    create_memory_snapshot(host, "/run/state")
+    write_block(host, "vdb", "later")
+    wait_until(lambda: list_memory_snapshot_ids(host), description="the snapshot's id")
+    for volume in site.volumes:
+        volume.run("attach", "--host host2 --force")
+        volume.run("detach")
+    host.run_domain_command("destroy")
+    with pytest.raises(CommandError, match="older than volume vd"):
+        host.run_virsh("restore", "/run/state")
 
 
 def test_fenced_domain_without_metadata_is_not_restored_over_newer_data(site):

@@ -49,6 +49,7 @@ void describe_attachments(Context context, const proto::VolumeRecord& record,
     query.entry->set_host(host);
     query.entry->set_attachment_id(query.attachment->id());
     query.entry->set_is_for_domain(query.attachment->has_vm());
+    query.entry->set_memory_snapshot_id(query.attachment->vm().memory_snapshot_id());
     if (!context.monitor.is_registered(host)) return finish();
     proto::CountConnectionsRequest request;
     request.set_volume_id(record.id());

@@ -103,6 +103,7 @@ proto::VolumeStatus describe_record(const proto::VolumeRecord& record) {
     *status.mutable_vm() = record.attachment().vm();
     status.mutable_vm()->clear_is_incoming();
     status.mutable_vm()->clear_source_job_id();
+    status.mutable_vm()->clear_memory_snapshot_id();
   }
   status.set_is_importing(record.is_importing());
   status.set_parent(metadata::get_parent_name(record));

@@ -97,6 +97,8 @@ void EpochCloser::record_vm(const proto::VirtualMachine& vm, const CommandContex
       command,
       [vm](proto::VolumeRecord& record) {
         *record.mutable_attachment()->mutable_vm() = vm;
+        if (record.successor().source().id() == record.attachment().id())
+          *record.mutable_successor()->mutable_source() = record.attachment();
         return absl::OkStatus();
       },
       [this, done = std::move(done)](const absl::Status& status) mutable {

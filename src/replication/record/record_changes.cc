@@ -6,10 +6,15 @@
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 #include "metadata/volume_settings.h"
+#include "metadata/writer_ids.h"
 #include "replication/record/ownership_state.h"
 
 namespace remora {
 namespace {
+
+uint64_t get_writer_id(const proto::Attachment& attachment) {
+  return metadata::get_writer_id(attachment.id(), attachment.vm().memory_snapshot_id());
+}
 
 void save_last_vm(proto::VolumeRecord& record) {
   if (record.attachment().has_vm()) *record.mutable_last_vm() = record.attachment().vm();
@@ -61,7 +66,8 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
           fmt::format("volume {} is attached to host {}; use --force to fence that host",
                       record.name(), record.attachment().host()));
     } else {
-      if (!record.is_forced()) record.set_displaced_attachment_id(record.attachment().id());
+      if (!record.is_forced())
+        record.set_displaced_attachment_id(get_writer_id(record.attachment()));
       // Survives a restart of the claimant, so that its next takeover also ignores any release.
       record.set_is_forced(true);
       record.clear_fence();
@@ -88,9 +94,9 @@ void record_last_writer(proto::VolumeRecord& record, uint64_t writer_id, Sequenc
 uint64_t get_takeover_writer(const proto::VolumeRecord& record, bool is_after_release) {
   const proto::Successor& successor = record.successor();
   if (record.has_successor())
-    return (is_after_release ? successor.attachment() : successor.source()).id();
+    return get_writer_id(is_after_release ? successor.attachment() : successor.source());
   const bool is_displaced = record.is_forced() && record.displaced_attachment_id() != 0;
-  return is_displaced ? record.displaced_attachment_id() : record.attachment().id();
+  return is_displaced ? record.displaced_attachment_id() : get_writer_id(record.attachment());
 }
 
 void close_epoch(proto::VolumeRecord& record, uint64_t epoch, Sequence end) {
@@ -249,7 +255,7 @@ bool lacks_successor(const proto::VolumeRecord& record, const proto::Successor& 
 }
 
 void record_handover(proto::VolumeRecord& record, Sequence release_sequence) {
-  record_last_writer(record, record.attachment().id(), release_sequence - 1);
+  record_last_writer(record, get_writer_id(record.attachment()), release_sequence - 1);
   close_epoch(record, record.epoch(), release_sequence);
   record.set_epoch(record.successor().reserved_epoch());
   record.set_opened_epoch(record.epoch());
@@ -258,7 +264,7 @@ void record_handover(proto::VolumeRecord& record, Sequence release_sequence) {
 }
 
 void record_detach(proto::VolumeRecord& record, Sequence release_sequence, bool needs_repair) {
-  record_last_writer(record, record.attachment().id(), release_sequence - 1);
+  record_last_writer(record, get_writer_id(record.attachment()), release_sequence - 1);
   close_epoch(record, record.epoch(), release_sequence);
   clear_attachment(record, needs_repair);
   record.clear_successor();
