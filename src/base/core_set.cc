@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <fstream>
 #include <vector>
 
 namespace remora {
@@ -27,6 +28,12 @@ absl::StatusOr<CoreSet> parse_cores(const std::string& text) {
     }
   }
   return cores;
+}
+
+CoreSet read_core_file(const std::string& path) {
+  std::string text;
+  std::ifstream(path) >> text;
+  return parse_cores(text).value_or(CoreSet());
 }
 
 std::string format_cores(const CoreSet& cores) {

@@ -1,35 +1,35 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 
 namespace remora {
 
-// A token bucket that limits a thread's CPU time at real-time priority to kSharePercent of any
-// period, plus kCapacity. Performs no I/O.
+// A token bucket that limits the total CPU time of threads at real-time priority to kSharePercent
+// of their cores. Performs no I/O. Thread-safe.
 class RealTimeBudget {
  public:
-  static constexpr int kSharePercent = 90;
-  // A thread that never sleeps exhausts it in 100 ms.
-  static constexpr std::chrono::nanoseconds kCapacity = std::chrono::milliseconds(10);
+  using Clock = std::chrono::steady_clock;
 
-  // `processor_time` is the thread's CPU time during `elapsed_time`. It is charged unless
-  // is_exhausted() was true.
-  void record_usage(std::chrono::nanoseconds elapsed_time,
-                    std::chrono::nanoseconds processor_time) {
-    balance_ += elapsed_time / 100 * kSharePercent;
-    if (!is_exhausted_) balance_ -= processor_time;
-    balance_ = std::min(balance_, kCapacity);
-    is_exhausted_ = is_exhausted_ ? balance_ < kCapacity : balance_.count() <= 0;
+  static constexpr int kSharePercent = 50;
+  // The time in which an empty bucket fills.
+  static constexpr Clock::duration kRefillDuration = std::chrono::milliseconds(10);
+
+  // Charges the `processor_time` of a thread that may run on `core_count` cores. Returns false if
+  // the bucket is then empty. That thread needs is_full() before it uses the priority again.
+  bool consume_time(Clock::time_point now, Clock::duration processor_time, int core_count) {
+    const Clock::duration cost = processor_time * 100 / (kSharePercent * core_count);
+    Clock::time_point previous = full_time_.load();
+    while (!full_time_.compare_exchange_weak(previous, std::max(previous, now) + cost)) {
+    }
+    return std::max(previous, now) + cost < now + kRefillDuration;
   }
 
-  bool is_low() const { return !is_exhausted_ && balance_ < kCapacity * 3 / 4; }
-  // True from when the bucket is empty until it is full.
-  bool is_exhausted() const { return is_exhausted_; }
+  bool is_full(Clock::time_point now) const { return full_time_.load() <= now; }
 
  private:
-  std::chrono::nanoseconds balance_ = kCapacity;
-  bool is_exhausted_ = false;
+  std::atomic<Clock::time_point> full_time_{};
 };
 
 }  // namespace remora

@@ -12,6 +12,10 @@ CoreSet get_thread_cores();
 // Fails if every one of `cores` is offline, or outside the process's cpuset.
 absl::Status set_thread_cores(const CoreSet& cores);
 
+// Moves the calling thread to another core of its affinity, if there is one, and keeps that
+// affinity. Prefers the cores that share its L3 cache.
+void migrate_thread();
+
 // Removes `cores` from the calling thread's affinity. Fails if none would remain.
 absl::Status exclude_thread_cores(const CoreSet& cores);
 // Fails unless pin_thread() would accept each of `cores`, and exclude_thread_cores() all of them.

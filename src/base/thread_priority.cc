@@ -8,15 +8,15 @@
 #include <ctime>
 #include <utility>
 
-#include "base/thread_saturation.h"
+#include "base/real_time_budget.h"
+#include "base/thread_cores.h"
 
 namespace remora {
 namespace {
 
 using std::chrono::nanoseconds;
 
-constexpr nanoseconds kSampleInterval = std::chrono::milliseconds(4);
-constexpr int kSaturationPercent = 66;  // Of a core, during one sample.
+constexpr nanoseconds kMinSampleInterval = std::chrono::microseconds(200);
 constexpr nanoseconds kShortTimeSlice = std::chrono::microseconds(100);  // The kernel's minimum.
 
 // struct sched_attr of sched_setattr(2), which glibc 2.36 does not declare.
@@ -34,6 +34,8 @@ struct SchedulingAttributes {
 constexpr SchedulingAttributes kRealTime{.policy = SCHED_RR, .priority = 1};
 constexpr SchedulingAttributes kShortSlice{.runtime_ns = kShortTimeSlice.count()};
 
+RealTimeBudget process_budget;
+
 bool try_set_attributes(SchedulingAttributes attributes) {
   attributes.nice = getpriority(PRIO_PROCESS, 0);
   return syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
@@ -48,37 +50,42 @@ nanoseconds get_processor_time() {
 }
 
 void reset_thread_priority() {
-  is_thread_saturated = false;
   const int policy = sched_getscheduler(0);
   if (policy == SCHED_RR || policy == SCHED_OTHER) try_set_attributes({});
 }
 
-ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attributes(kRealTime)) {
+ElevatedPriority::ElevatedPriority()
+    : is_real_time_permitted_(try_set_attributes(kRealTime)),
+      core_count_(static_cast<int>(get_thread_cores().size())) {
   if (!is_real_time_permitted_) try_set_attributes(kShortSlice);
 }
 
 void ElevatedPriority::enforce_budget() {
-  if (!is_real_time_permitted_ || is_suspended_) return;
+  if (!is_real_time_permitted_) return;
   const auto now = std::chrono::steady_clock::now();
-  if (now - sample_time_ < kSampleInterval) return;
-  const nanoseconds processor_time = get_processor_time();
-  const bool was_exhausted = budget_.is_exhausted();
-  const nanoseconds elapsed_time = now - std::exchange(sample_time_, now);
-  const nanoseconds used_time =
-      processor_time - std::exchange(sampled_processor_time_, processor_time);
-  budget_.record_usage(elapsed_time, used_time);
-  is_thread_saturated =
-      !budget_.is_exhausted() && used_time >= elapsed_time / 100 * kSaturationPercent;
-  if (budget_.is_exhausted() != was_exhausted)
-    try_set_attributes(was_exhausted ? kRealTime : kShortSlice);
+  if (!has_budget_ && process_budget.is_full(now)) {
+    has_budget_ = true;
+    update_policy();
+  }
+  if (is_suspended_ || !has_budget_ || now < next_sample_time_) return;
+  const nanoseconds used_time = get_processor_time() - charged_processor_time_;
+  if (used_time < kMigrationInterval) {
+    next_sample_time_ = now + std::max(kMigrationInterval - used_time, kMinSampleInterval);
+    return;
+  }
+  charged_processor_time_ += used_time;
+  has_budget_ = process_budget.consume_time(now, used_time, core_count_);
+  has_budget_ ? migrate_thread() : update_policy();
 }
 
 void ElevatedPriority::set_suspended(bool is_suspended) {
-  if (std::exchange(is_suspended_, is_suspended) == is_suspended || !is_real_time_permitted_)
-    return;
-  is_thread_saturated = false;
-  sampled_processor_time_ = get_processor_time();
-  try_set_attributes(is_suspended || budget_.is_exhausted() ? kShortSlice : kRealTime);
+  if (std::exchange(is_suspended_, is_suspended) != is_suspended && is_real_time_permitted_)
+    update_policy();
+}
+
+void ElevatedPriority::update_policy() {
+  charged_processor_time_ = get_processor_time();
+  try_set_attributes(is_suspended_ || !has_budget_ ? kShortSlice : kRealTime);
 }
 
 }  // namespace remora

@@ -1,9 +1,7 @@
-// How a thread that guests' requests wait for gets a core. See journal/shared-cores.md.
+// How a thread that guests' requests wait for gets a core. See journal/core-rotation.md.
 #pragma once
 
 #include <chrono>
-
-#include "base/real_time_budget.h"
 
 namespace remora {
 
@@ -14,30 +12,39 @@ std::chrono::nanoseconds get_processor_time();
 void reset_thread_priority();
 
 // While an instance exists, its thread preempts ordinary threads when it wakes. It has the lowest
-// priority of SCHED_RR within a RealTimeBudget, which requires CAP_SYS_NICE or RLIMIT_RTPRIO.
-// Otherwise it has SCHED_OTHER with a short time slice, which Linux ignores before 6.12.
-// Such a thread must not spin while it waits for another one.
+// priority of SCHED_RR within the process's RealTimeBudget, which requires CAP_SYS_NICE or
+// RLIMIT_RTPRIO. Otherwise it has SCHED_OTHER with a short time slice, which Linux ignores before
+// 6.12.
+//
+// Linux wakes a real-time thread on its last core even beside idle ones, and takes tens of
+// milliseconds to move the thread that it preempts. So this one migrates after each
+// kMigrationInterval of its CPU time, which bounds that thread's wait.
 class ElevatedPriority {
  public:
+  static constexpr std::chrono::nanoseconds kMigrationInterval = std::chrono::milliseconds(1);
+
   ElevatedPriority();
   ElevatedPriority(const ElevatedPriority&) = delete;
   ElevatedPriority& operator=(const ElevatedPriority&) = delete;
   ~ElevatedPriority() { reset_thread_priority(); }
 
   bool is_real_time_permitted() const { return is_real_time_permitted_; }
-  // True while the thread must use less CPU time to keep its priority.
-  bool is_budget_low() const { return !is_suspended_ && budget_.is_low(); }
+  // Whether the thread has real-time priority unless it is suspended.
+  bool is_real_time_available() const { return is_real_time_permitted_ && has_budget_; }
   // The thread calls this after each unit of work. Usually it only reads the clock.
   void enforce_budget();
-  // A suspended thread has no real-time priority, so it may spin.
+  // A suspended thread has no real-time priority.
   void set_suspended(bool is_suspended);
 
  private:
+  void update_policy();
+
   const bool is_real_time_permitted_;
+  const int core_count_;
   bool is_suspended_ = false;
-  RealTimeBudget budget_;
-  std::chrono::steady_clock::time_point sample_time_ = std::chrono::steady_clock::now();
-  std::chrono::nanoseconds sampled_processor_time_ = get_processor_time();
+  bool has_budget_ = true;
+  std::chrono::steady_clock::time_point next_sample_time_;
+  std::chrono::nanoseconds charged_processor_time_ = get_processor_time();
 };
 
 }  // namespace remora

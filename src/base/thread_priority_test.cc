@@ -5,13 +5,14 @@
 #include <future>
 
 #include "base/thread_cores.h"
-#include "base/thread_saturation.h"
 #include "base/worker_pool.h"
 
 namespace remora {
 namespace {
 
-TEST(ThreadPriorityTest, ThreadThatNeverSleepsLosesAndRegainsRealTimePriority) {
+TEST(ThreadPriorityTest, ThreadThatFillsItsOnlyCoreLosesAndRegainsRealTimePriority) {
+  const std::jthread thread([] {
+  ASSERT_EQ(pin_thread(sched_getcpu()), absl::OkStatus());
   ElevatedPriority priority;
   if (!priority.is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
@@ -20,21 +21,30 @@ TEST(ThreadPriorityTest, ThreadThatNeverSleepsLosesAndRegainsRealTimePriority) {
       ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "policy=" << policy;
       priority.enforce_budget();
     }
-    if (policy == SCHED_OTHER) EXPECT_FALSE(is_thread_saturated);
+    EXPECT_EQ(priority.is_real_time_available(), policy == SCHED_RR);
   }
+  });
 }
 
-TEST(ThreadPriorityTest, ThreadThatNeverSleepsIsSaturatedUntilItIsSuspended) {
+// P19: a thread that it had preempted got only the time in which it slept.
+TEST(ThreadPriorityTest, RealTimeThreadLeavesItsCoreAfterEachIntervalAndKeepsItsAffinity) {
+  const CoreSet cores = get_thread_cores();
   ElevatedPriority priority;
-  if (!priority.is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
-  EXPECT_FALSE(is_thread_saturated);
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
-  while (!is_thread_saturated) {
-    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  if (!priority.is_real_time_permitted() || cores.size() < 4)
+    GTEST_SKIP() << "requires CAP_SYS_NICE and four cores";
+  // Linux can move the thread back at once, and a long interval can exhaust the budget.
+  constexpr int kIntervalCount = 40;
+  int migration_count = 0;
+  for (int index = 0; index < kIntervalCount; ++index) {
+    const auto end_time = get_processor_time() + ElevatedPriority::kMigrationInterval;
+    while (get_processor_time() < end_time) {
+    }
+    const int core = sched_getcpu();
     priority.enforce_budget();
+    if (sched_getcpu() != core) ++migration_count;
   }
-  priority.set_suspended(true);
-  EXPECT_FALSE(is_thread_saturated);
+  EXPECT_GE(migration_count, kIntervalCount / 4);
+  EXPECT_EQ(get_thread_cores(), cores);
 }
 
 TEST(ThreadPriorityTest, WorkerInheritsNeitherThePriorityNorTheCoreOfItsCreator) {

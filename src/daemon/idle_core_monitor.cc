@@ -7,10 +7,15 @@
 #include <utility>
 
 namespace remora {
+namespace {
 
-bool IdleCoreMonitor::has_idle_cores(std::string_view statistics) {
-  const int64_t previous_idle_count = std::exchange(idle_tick_count_, 0);
-  const int64_t previous_total_count = std::exchange(total_tick_count_, 0);
+constexpr Duration kTickDuration = 10ms;  // The unit of /proc/stat.
+
+}  // namespace
+
+IdleCoreMonitor::Totals IdleCoreMonitor::sum_totals(std::string_view statistics,
+                                                    const LoopThreadUsages& usages) const {
+  Totals totals;
   std::istringstream lines{std::string(statistics)};
   for (std::string line; std::getline(lines, line) && line.starts_with("cpu");) {
     if (line.starts_with("cpu ")) continue;
@@ -21,14 +26,24 @@ bool IdleCoreMonitor::has_idle_cores(std::string_view statistics) {
     fields >> core;
     for (int64_t& count : tick_counts) fields >> count;
     if (!cores_.contains(core)) continue;
-    idle_tick_count_ += tick_counts[3] + tick_counts[4];
-    total_tick_count_ += std::accumulate(tick_counts.begin(), tick_counts.end(), int64_t{0});
+    totals.idle_time += (tick_counts[3] + tick_counts[4]) * kTickDuration;
+    totals.core_time += std::reduce(tick_counts.begin(), tick_counts.end()) * kTickDuration;
   }
-  const int64_t total_count = total_tick_count_ - previous_total_count;
-  has_idle_cores_ =
-      total_count > 0 && 100 * (idle_tick_count_ - previous_idle_count) >=
-                             (has_idle_cores_ ? kStopIdlePercent : kStartIdlePercent) * total_count;
-  return has_idle_cores_;
+  for (const auto& [name, usage] : usages) {
+    if (name.starts_with("io")) totals.io_running_time += usage.running_time;
+  }
+  return totals;
+}
+
+HostLoad IdleCoreMonitor::sample_load(std::string_view statistics, const LoopThreadUsages& usages) {
+  const Totals previous = std::exchange(totals_, sum_totals(statistics, usages));
+  const Duration one_percent = (totals_.core_time - previous.core_time) / 100;
+  const Duration idle_time = totals_.idle_time - previous.idle_time;
+  if (one_percent <= 0s || idle_time < kMinIdlePercent * one_percent)
+    return load_ = HostLoad::kSaturated;
+  const Duration available_time = idle_time + totals_.io_running_time - previous.io_running_time;
+  const int min_percent = load_ == HostLoad::kLow ? kStopIdlePercent : kStartIdlePercent;
+  return load_ = available_time >= min_percent * one_percent ? HostLoad::kLow : HostLoad::kHigh;
 }
 
 }  // namespace remora

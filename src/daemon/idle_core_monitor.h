@@ -3,27 +3,38 @@
 #include <string_view>
 
 #include "base/core_set.h"
+#include "reactor/loop_threads.h"
+#include "reactor/scheduling_policy.h"
 
 namespace remora {
 
-// Decides whether the daemon's cores are so idle that a thread needs no priority to get one, and
-// that polling costs the guests nothing.
-// Performs no I/O.
+// Classifies the load on the daemon's cores. Performs no I/O.
 class IdleCoreMonitor {
  public:
-  static constexpr int kStartIdlePercent = 55;
-  static constexpr int kStopIdlePercent = 50;
+  // The load is low by these shares of the cores. They count the I/O threads' time as idle, because
+  // it depends on the result.
+  static constexpr int kStartIdlePercent = 45;
+  static constexpr int kStopIdlePercent = 40;
+  // The cores are saturated below this share of true idle time.
+  static constexpr int kMinIdlePercent = 10;
 
   explicit IdleCoreMonitor(CoreSet cores) : cores_(std::move(cores)) {}
 
   // `statistics` is the text of /proc/stat. Judges the time since the previous call.
-  bool has_idle_cores(std::string_view statistics);
+  HostLoad sample_load(std::string_view statistics, const LoopThreadUsages& usages);
 
  private:
+  struct Totals {
+    Duration core_time{};
+    Duration idle_time{};
+    Duration io_running_time{};
+  };
+
+  Totals sum_totals(std::string_view statistics, const LoopThreadUsages& usages) const;
+
   const CoreSet cores_;
-  int64_t idle_tick_count_ = 0;
-  int64_t total_tick_count_ = 0;
-  bool has_idle_cores_ = false;
+  Totals totals_;
+  HostLoad load_ = HostLoad::kHigh;
 };
 
 }  // namespace remora

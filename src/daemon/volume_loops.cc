@@ -55,9 +55,9 @@ bool VolumeLoops::drop_callbacks() {
 }
 
 void VolumeLoops::sample_idle_cores() {
-  const bool has_idle_cores =
-      idle_core_monitor_.has_idle_cores(read_file("/proc/stat").value_or(""));
-  for (Reactor* reactor : reactors_) reactor->set_idle_cores(has_idle_cores);
+  const HostLoad load = idle_core_monitor_.sample_load(read_file("/proc/stat").value_or(""),
+                                                       read_loop_thread_usages());
+  for (Reactor* reactor : reactors_) reactor->set_host_load(load);
   idle_core_timer_.start(kIdleCoreSampleInterval, [this] { sample_idle_cores(); });
 }
 

@@ -7,18 +7,11 @@
 #include <sys/sysmacros.h>
 
 #include <array>
-#include <fstream>
 
 namespace remora {
 namespace {
 
 namespace fs = std::filesystem;
-
-CoreSet read_core_file(const fs::path& path) {
-  std::string text;
-  std::ifstream(path) >> text;
-  return parse_cores(text).value_or(CoreSet());
-}
 
 // A PCI device is an ancestor of its disks and interfaces.
 CoreSet read_ancestor_cores(const fs::path& device) {

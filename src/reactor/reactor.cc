@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <ctime>
 #include <iterator>
-#include <thread>
 
 #include "base/buffer.h"
 #include "base/check.h"
@@ -26,9 +25,6 @@ constexpr Duration kPollingRequestDuration = 100ms;
 constexpr Duration kHugePageBusyDuration = 100ms;
 // A shorter wait for events has found one without sleeping.
 constexpr Duration kMinSleepDuration = 3us;
-// See keep_priority(). The interval counts the durations of handlers.
-constexpr Duration kPauseDuration = 50us;
-constexpr Duration kPauseInterval = 100us;
 
 constinit thread_local Reactor* running_reactor = nullptr;
 
@@ -84,23 +80,11 @@ void Reactor::run() {
   Reactor* const outer_reactor = std::exchange(running_reactor, this);
   while (!is_stop_requested_.load(std::memory_order_acquire)) {
     run_iteration();
-    if (priority_) keep_priority();
+    if (priority_) priority_->enforce_budget();
   }
   priority_.reset();
   running_reactor = outer_reactor;
   is_stop_requested_ = false;
-}
-
-// A thread that handles each event at once forms small batches, so it is nearly always busy at any
-// high rate. Pauses enlarge the batches, and delay requests less than a guest's time slice would.
-void Reactor::keep_priority() {
-  priority_->enforce_budget();
-  if (!priority_->is_budget_low()) {
-    pause_busy_duration_ = get_busy_duration();
-  } else if (get_busy_duration() - pause_busy_duration_ >= kPauseInterval) {
-    pause_busy_duration_ = get_busy_duration();
-    std::this_thread::sleep_for(kPauseDuration);
-  }
 }
 
 Reactor* Reactor::get_running_reactor() { return running_reactor; }
@@ -212,20 +196,30 @@ bool Reactor::is_polling_requested(Instant now) {
   return now < polling_end_time_;
 }
 
+bool Reactor::apply_scheduling_policy(Instant now, bool has_frequent_events) {
+  if (!priority_) return has_frequent_events;
+  const bool is_requested = is_polling_requested(now);
+  const bool has_high_load = load_detector_.has_high_load(now, get_busy_duration());
+  const SchedulingAction action = choose_scheduling_action(
+      {.host_load = host_load_,
+       .is_real_time_available = priority_->is_real_time_available(),
+       .is_polling_useful = has_frequent_events && (is_requested || has_high_load),
+       .time_since_event = now - last_event_time_});
+  priority_->set_suspended(action == SchedulingAction::kSleep || action == SchedulingAction::kPoll);
+  return action == SchedulingAction::kPoll || action == SchedulingAction::kRealTimePoll;
+}
+
 bool Reactor::prepare_wait() {
   const Instant now = get_time();
+  const bool has_event = !ready_events_.empty() || has_polled_event_;
+  if (has_event) last_event_time_ = now;
   const bool is_busy =
       scheduling_mode_ != SchedulingMode::kNormal && polling_policy_.should_poll(now);
   if (!is_busy) last_idle_time_ = now;
   if (now - last_idle_time_ > kHugePageBusyDuration) Buffer::use_huge_pages();
-  const bool has_idle_cores = has_idle_cores_;
-  if (priority_) priority_->set_suspended(has_idle_cores);
-  const bool is_requested =
-      (is_polling_requested(now) || load_detector_.has_high_load(now, get_busy_duration())) &&
-      has_idle_cores;
-  if (is_busy && (is_requested || scheduling_mode_ == SchedulingMode::kReservedCore)) {
+  if (apply_scheduling_policy(now, is_busy)) {
     // An iteration that handled events is followed by a check for more, without a yield.
-    if (ready_events_.empty() && !has_polled_event_ && !has_queued_callbacks()) sched_yield();
+    if (!has_event && !has_queued_callbacks()) sched_yield();
     return false;
   }
   return !has_queued_callbacks() && timers_.get_next_deadline().value_or(Instant::max()) > now;

@@ -16,6 +16,7 @@
 #include "os/file_descriptor.h"
 #include "reactor/io_loop.h"
 #include "reactor/polling_policy.h"
+#include "reactor/scheduling_policy.h"
 #include "reactor/stall_detector.h"
 #include "reactor/timer_queue.h"
 #include "reactor/wakeup.h"
@@ -24,10 +25,10 @@ namespace remora {
 
 Instant read_boot_time();
 
-// How a reactor's thread waits for events and gets its core. See journal/shared-cores.md.
+// How a reactor's thread waits for events and gets its core. See docs/cores.md.
 enum class SchedulingMode : uint8_t {
   kNormal,        // It sleeps.
-  kSharedCore,    // It sleeps, and has an ElevatedPriority. See also set_idle_cores().
+  kSharedCore,    // It has an ElevatedPriority, and follows choose_scheduling_action().
   kReservedCore,  // It polls while events are frequent.
 };
 
@@ -38,7 +39,7 @@ struct ReactorOptions {
   // An iteration whose handlers take longer is a stall.
   Duration stall_threshold = 2ms;
   bool has_workers = true;  // See IoLoop::has_workers().
-  // With idle cores, the thread polls if its handlers take this share of the time.
+  // On shared cores, the thread may poll if its handlers take this share of the time.
   int min_polling_load_percent = 20;
 };
 
@@ -61,10 +62,8 @@ class Reactor final : public IoLoop {
   // Drops the callbacks that have not run. Returns whether there were any: their destructors may
   // have posted to other reactors.
   bool drop_callbacks();
-  // With idle cores, a thread on shared ones has no real-time priority, with which it would
-  // take a busy core beside them. It then polls while it gets PollingRequests or has a high load.
   // Thread-safe.
-  void set_idle_cores(bool has_idle_cores) { has_idle_cores_ = has_idle_cores; }
+  void set_host_load(HostLoad load) { host_load_ = load; }
   // The total duration of its handlers. Thread-safe.
   Duration get_busy_duration() const { return stall_detector_.get_busy_duration(); }
 
@@ -109,7 +108,8 @@ class Reactor final : public IoLoop {
   Reactor(const ReactorOptions& options, FileDescriptor epoll, FileDescriptor wakeup,
           FileDescriptor timer);
 
-  void keep_priority();
+  // Sets the thread's priority. Returns whether it polls.
+  bool apply_scheduling_policy(Instant now, bool has_frequent_events);
   bool is_polling_requested(Instant now);
   void run_iteration();
   void run_queued_callbacks();
@@ -135,13 +135,13 @@ class Reactor final : public IoLoop {
   const SchedulingMode scheduling_mode_;
   const bool has_workers_;
   std::optional<ElevatedPriority> priority_;  // During run().
-  Duration pause_busy_duration_{};            // get_busy_duration() when the pause interval began.
   PollingPolicy polling_policy_;
   HighLoadDetector load_detector_;
   uint64_t polling_request_count_ = 0;  // The thread's, at the last iteration.
   Instant polling_end_time_;            // Of the last of those requests.
   StallDetector stall_detector_;
   uint64_t iteration_count_ = 0;
+  Instant last_event_time_;  // The end of the last iteration that had an event.
   Instant last_idle_time_;  // The start of the last iteration at which events were infrequent.
   std::array<epoll_event, 64> event_storage_{};
   std::span<epoll_event> ready_events_;  // Those being dispatched.
@@ -152,7 +152,7 @@ class Reactor final : public IoLoop {
   std::array<CallbackQueue, 4> flushes_;  // Indexed by FlushPhase.
   CallbackQueue running_;
 
-  std::atomic<bool> has_idle_cores_ = false;
+  std::atomic<HostLoad> host_load_ = HostLoad::kSaturated;
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> has_posted_callbacks_ = false;
   PriorityMutex posted_mutex_;

@@ -60,7 +60,7 @@ TEST(SharedCoreReactorTest, HasRealTimePriorityOnlyWithoutIdleCores) {
   if (!ElevatedPriority().is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
   const auto reactor = *Reactor::create({.scheduling_mode = SchedulingMode::kSharedCore});
   for (const bool has_idle_cores : {false, true, false}) {
-    reactor->set_idle_cores(has_idle_cores);
+    reactor->set_host_load(has_idle_cores ? HostLoad::kLow : HostLoad::kHigh);
     int policy = -1;
     reactor->defer([&] { policy = sched_getscheduler(0); });
     run_for(*reactor, 0s);
@@ -83,7 +83,7 @@ TEST(SharedCoreReactorTest, PollsOnlyWithIdleCoresAndOnRequestOrUnderHighLoad) {
     const auto reactor = *Reactor::create({.scheduling_mode = SchedulingMode::kSharedCore,
                                            .min_polling_load_percent = has_high_load ? 0 : 1000});
     run_for(*reactor, 0s);
-    reactor->set_idle_cores(has_idle_cores);
+    reactor->set_host_load(has_idle_cores ? HostLoad::kLow : HostLoad::kSaturated);
     Source source;
     source.request_count = request_count;
     reactor->add_poller(source);
