@@ -12,17 +12,17 @@ namespace {
 
 TEST(ThreadPriorityTest, ThreadThatFillsItsOnlyCoreLosesAndRegainsRealTimePriority) {
   const std::jthread thread([] {
-  ASSERT_EQ(pin_thread(sched_getcpu()), absl::OkStatus());
-  ElevatedPriority priority;
-  if (!priority.is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
-  for (const int policy : {SCHED_RR, SCHED_OTHER, SCHED_RR}) {
-    while (sched_getscheduler(0) != policy) {
-      ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "policy=" << policy;
-      priority.enforce_budget();
+    ASSERT_EQ(pin_thread(sched_getcpu()), absl::OkStatus());
+    ElevatedPriority priority;
+    if (!priority.is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+    for (const int policy : {SCHED_RR, SCHED_OTHER, SCHED_RR}) {
+      while (sched_getscheduler(0) != policy) {
+        ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "policy=" << policy;
+        priority.enforce_budget();
+      }
+      EXPECT_EQ(priority.is_real_time_available(), policy == SCHED_RR);
     }
-    EXPECT_EQ(priority.is_real_time_available(), policy == SCHED_RR);
-  }
   });
 }
 

@@ -1,5 +1,6 @@
 #include "daemon/idle_core_monitor.h"
 
+#include <algorithm>
 #include <array>
 #include <numeric>
 #include <sstream>
@@ -10,6 +11,8 @@ namespace remora {
 namespace {
 
 constexpr Duration kTickDuration = 10ms;  // The unit of /proc/stat.
+// I/O threads that ran and waited for less in a sample have woken too rarely to judge the load.
+constexpr Duration kMinRunnableTime = 5ms;
 
 }  // namespace
 
@@ -30,20 +33,35 @@ IdleCoreMonitor::Totals IdleCoreMonitor::sum_totals(std::string_view statistics,
     totals.core_time += std::reduce(tick_counts.begin(), tick_counts.end()) * kTickDuration;
   }
   for (const auto& [name, usage] : usages) {
-    if (name.starts_with("io")) totals.io_running_time += usage.running_time;
+    if (!name.starts_with("io")) continue;
+    totals.io_usage.running_time += usage.running_time;
+    totals.io_usage.waiting_time += usage.waiting_time;
   }
   return totals;
 }
 
 HostLoad IdleCoreMonitor::sample_load(std::string_view statistics, const LoopThreadUsages& usages) {
   const Totals previous = std::exchange(totals_, sum_totals(statistics, usages));
-  const Duration one_percent = (totals_.core_time - previous.core_time) / 100;
-  const Duration idle_time = totals_.idle_time - previous.idle_time;
-  if (one_percent <= 0s || idle_time < kMinIdlePercent * one_percent)
-    return load_ = HostLoad::kSaturated;
-  const Duration available_time = idle_time + totals_.io_running_time - previous.io_running_time;
-  const int min_percent = load_ == HostLoad::kLow ? kStopIdlePercent : kStartIdlePercent;
-  return load_ = available_time >= min_percent * one_percent ? HostLoad::kLow : HostLoad::kHigh;
+  const Duration core_time = totals_.core_time - previous.core_time;
+  const int64_t idle_percent =
+      core_time > 0s ? 100 * (totals_.idle_time - previous.idle_time) / core_time : 0;
+  const Duration running_time = totals_.io_usage.running_time - previous.io_usage.running_time;
+  const Duration waiting_time = totals_.io_usage.waiting_time - previous.io_usage.waiting_time;
+
+  bool is_sample_low = idle_percent >= (is_load_low_ ? kMinIdlePercent : required_idle_percent_);
+  if (is_load_low_ && running_time + waiting_time >= kMinRunnableTime) {
+    is_sample_low =
+        idle_percent >= kMaxIdlePercent || 100 * waiting_time < kMinWaitPercent * running_time;
+  }
+  contrary_sample_count_ = is_sample_low == is_load_low_ ? 0 : contrary_sample_count_ + 1;
+  if (contrary_sample_count_ == kMinSampleCount) {
+    contrary_sample_count_ = 0;
+    is_load_low_ = is_sample_low;
+    required_idle_percent_ =
+        std::clamp<int64_t>(idle_percent + kIdleIncreasePercent, kMinIdlePercent, kMaxIdlePercent);
+  }
+  if (is_load_low_) return HostLoad::kLow;
+  return idle_percent < kSaturatedIdlePercent ? HostLoad::kSaturated : HostLoad::kHigh;
 }
 
 }  // namespace remora

@@ -8,15 +8,21 @@
 
 namespace remora {
 
-// Classifies the load on the daemon's cores. Performs no I/O.
+// Decides whether the I/O threads can get a core without priority. Their wait for one shows that
+// they cannot. With priority they never wait, so only idle cores show that they can again.
+// Performs no I/O.
 class IdleCoreMonitor {
  public:
-  // The load is low by these shares of the cores. They count the I/O threads' time as idle, because
-  // it depends on the result.
-  static constexpr int kStartIdlePercent = 45;
-  static constexpr int kStopIdlePercent = 40;
-  // The cores are saturated below this share of true idle time.
-  static constexpr int kMinIdlePercent = 10;
+  // Consecutive samples that start or end HostLoad::kLow.
+  static constexpr int kMinSampleCount = 4;
+  // The I/O threads' waiting time, relative to their running time, at which the load is not low.
+  static constexpr int kMinWaitPercent = 10;
+  // The load is low again when the cores' idle share has risen by kIdleIncreasePercent, to within
+  // these bounds.
+  static constexpr int kMinIdlePercent = 40;
+  static constexpr int kMaxIdlePercent = 75;
+  static constexpr int kIdleIncreasePercent = 10;
+  static constexpr int kSaturatedIdlePercent = 10;
 
   explicit IdleCoreMonitor(CoreSet cores) : cores_(std::move(cores)) {}
 
@@ -27,14 +33,16 @@ class IdleCoreMonitor {
   struct Totals {
     Duration core_time{};
     Duration idle_time{};
-    Duration io_running_time{};
+    LoopThreadUsage io_usage;
   };
 
   Totals sum_totals(std::string_view statistics, const LoopThreadUsages& usages) const;
 
   const CoreSet cores_;
   Totals totals_;
-  HostLoad load_ = HostLoad::kHigh;
+  bool is_load_low_ = false;
+  int64_t required_idle_percent_ = kMinIdlePercent;
+  int contrary_sample_count_ = 0;  // Consecutive ones that contradict `is_load_low_`.
 };
 
 }  // namespace remora

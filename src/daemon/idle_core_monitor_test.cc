@@ -6,41 +6,72 @@
 namespace remora {
 namespace {
 
-TEST(IdleCoreMonitorTest, JudgesOnlyItsCoresWithHysteresisAndWithoutItsIoThreads) {
-  struct Row {
-    int idle_percent;
-    int io_percent;
-    HostLoad expected;
-  };
-  IdleCoreMonitor monitor({1});
+using enum HostLoad;
+
+class IdleCoreMonitorTest : public testing::Test {
+ protected:
+  // Each sample lasts one second. Core 0 is idle, and the thread bulk0 waits.
+  HostLoad add_samples(int idle_percent, Duration running_time, Duration waiting_time,
+                       int sample_count = IdleCoreMonitor::kMinSampleCount) {
+    HostLoad load{};
+    for (int index = 0; index < sample_count; ++index) {
+      busy_count += 100 - idle_percent;
+      idle_count += idle_percent;
+      usages["io0"].running_time += running_time;
+      usages["io0"].waiting_time += waiting_time;
+      usages["bulk0"].waiting_time += 1s;
+      load = monitor.sample_load(
+          fmt::format("cpu  1 0 0 {2} 0 0 0 0 0 0\ncpu0 0 0 0 {2} 0 0 0 0 0 0\n"
+                      "cpu1 {0} 0 0 {1} 0 0 0 0 {0} 0\nintr 1\n",
+                      busy_count, idle_count, 1000 * idle_count),
+          usages);
+    }
+    return load;
+  }
+
+  IdleCoreMonitor monitor{{1}};
   int busy_count = 0;
   int idle_count = 0;
   LoopThreadUsages usages;
-  for (const auto& [idle_percent, io_percent, expected] : {Row{42, 0, HostLoad::kHigh},
-                                                           {48, 0, HostLoad::kLow},
-                                                           {42, 0, HostLoad::kLow},
-                                                           {17, 25, HostLoad::kLow},
-                                                           {37, 0, HostLoad::kHigh},
-                                                           {17, 25, HostLoad::kHigh},
-                                                           {8, 50, HostLoad::kSaturated},
-                                                           {42, 0, HostLoad::kHigh}}) {
-    busy_count += 100 - idle_percent;
-    idle_count += idle_percent;
-    usages["io0"].running_time += io_percent * 10ms;
-    usages["bulk0"].running_time += 300ms;
-    EXPECT_EQ(monitor.sample_load(
-                  fmt::format("cpu  1 0 0 {2} 0 0 0 0 0 0\ncpu0 0 0 0 {2} 0 0 0 0 0 0\n"
-                              "cpu1 {0} 0 0 {1} 0 0 0 0 {0} 0\nintr 1\n",
-                              busy_count, idle_count, 1000 * idle_count),
-                  usages),
-              expected)
-        << "idle_percent=" << idle_percent << " io_percent=" << io_percent;
+};
+
+TEST_F(IdleCoreMonitorTest, FollowsTheWaitUpAndTheIdleShareDown) {
+  struct Row {
+    int idle_percent;
+    Duration running_time;
+    Duration waiting_time;
+    HostLoad expected;
+  };
+  for (const Row& row : {Row{35, 500ms, 0ms, kHigh},
+                         {5, 500ms, 0ms, kSaturated},
+                         {45, 500ms, 0ms, kLow},
+                         {5, 1000ms, 50ms, kLow},  // Polling has filled the cores.
+                         {80, 500ms, 100ms, kLow},
+                         {50, 500ms, 100ms, kHigh},
+                         {55, 500ms, 0ms, kHigh},  // Only the priority has ended the wait.
+                         {60, 500ms, 0ms, kLow},
+                         {45, 1ms, 1ms, kLow},
+                         {15, 1ms, 0ms, kHigh},
+                         {35, 1ms, 0ms, kHigh},
+                         {40, 1ms, 0ms, kLow},
+                         {70, 500ms, 100ms, kHigh},
+                         {75, 500ms, 0ms, kLow}}) {
+    EXPECT_EQ(add_samples(row.idle_percent, row.running_time, row.waiting_time), row.expected)
+        << "idle_percent=" << row.idle_percent << " waiting_ms=" << row.waiting_time / 1ms;
   }
 }
 
-TEST(IdleCoreMonitorTest, UnreadableStatisticsShowNoIdleCores) {
+TEST_F(IdleCoreMonitorTest, IgnoresShortBurstsOfLoad) {
+  ASSERT_EQ(add_samples(60, 500ms, 0ms), kLow);
+  for (int burst_index = 0; burst_index < 3; ++burst_index) {
+    EXPECT_EQ(add_samples(0, 500ms, 500ms, IdleCoreMonitor::kMinSampleCount - 1), kLow);
+    EXPECT_EQ(add_samples(60, 500ms, 0ms, 1), kLow);
+  }
+}
+
+TEST_F(IdleCoreMonitorTest, UnreadableStatisticsShowNoIdleCores) {
   for (const char* text : {"", "cpu", "cpu0 x"})
-    EXPECT_EQ(IdleCoreMonitor({0}).sample_load(text, {}), HostLoad::kSaturated);
+    EXPECT_EQ(IdleCoreMonitor({0}).sample_load(text, {}), kSaturated);
 }
 
 }  // namespace

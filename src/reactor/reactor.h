@@ -142,7 +142,7 @@ class Reactor final : public IoLoop {
   StallDetector stall_detector_;
   uint64_t iteration_count_ = 0;
   Instant last_event_time_;  // The end of the last iteration that had an event.
-  Instant last_idle_time_;  // The start of the last iteration at which events were infrequent.
+  Instant last_idle_time_;   // The start of the last iteration at which events were infrequent.
   std::array<epoll_event, 64> event_storage_{};
   std::span<epoll_event> ready_events_;  // Those being dispatched.
   std::vector<Poller*> pollers_;         // A removed poller is null until the next iteration.

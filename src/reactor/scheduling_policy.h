@@ -8,8 +8,11 @@
 
 namespace remora {
 
-// How much of the daemon's cores everything but its I/O threads uses.
-enum class HostLoad : uint8_t { kLow, kHigh, kSaturated };
+enum class HostLoad : uint8_t {
+  kLow,        // Ordinary threads get a core at once.
+  kHigh,       // They wait for guests' time slices.
+  kSaturated,  // And hardly any core is idle.
+};
 
 struct SchedulingState {
   HostLoad host_load = HostLoad::kHigh;
