@@ -20,11 +20,11 @@ class IdleCoreMonitorTest : public testing::Test {
       usages["io0"].running_time += running_time;
       usages["io0"].waiting_time += waiting_time;
       usages["bulk0"].waiting_time += 1s;
-      load = monitor.sample_load(
-          fmt::format("cpu  1 0 0 {2} 0 0 0 0 0 0\ncpu0 0 0 0 {2} 0 0 0 0 0 0\n"
-                      "cpu1 {0} 0 0 {1} 0 0 0 0 {0} 0\nintr 1\n",
-                      busy_count, idle_count, 1000 * idle_count),
-          usages);
+      load =
+          monitor.sample_load(fmt::format("cpu  1 0 0 {2} 0 0 0 0 0 0\ncpu0 0 0 0 {2} 0 0 0 0 0 0\n"
+                                          "cpu1 {0} 0 0 {1} 0 0 0 0 {0} 0\nintr 1\n",
+                                          busy_count, idle_count, 1000 * idle_count),
+                              usages);
     }
     return load;
   }

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/priority_mutex.h"
 #include "io/key_value_store.h"
 #include "metadata/record_cache.h"
 #include "proto/records.pb.h"
@@ -29,7 +30,7 @@ class HostDirectory {
  private:
   void update_host(const std::string& key, const Versioned<proto::HostRecord>* current);
 
-  mutable std::mutex mutex_;  // Held for changes of `hosts_`, and for reads by other threads.
+  mutable PriorityMutex mutex_;  // Held for changes of `hosts_`, and for reads by other threads.
   std::map<std::string, proto::HostRecord> hosts_;
   RecordCache<proto::HostRecord> records_;
 };

@@ -1,13 +1,14 @@
 #include "os/background_log.h"
 
 #include <poll.h>
-#include <spdlog/sinks/base_sink.h>
+#include <spdlog/sinks/base_sink-inl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
 
+#include "base/priority_mutex.h"
 #include "base/types.h"
 #include "base/worker_pool.h"
 
@@ -38,7 +39,7 @@ bool write_to_stderr(std::string_view text) {
 }
 
 // spdlog's asynchronous logger cannot be flushed with a timeout, or from a signal handler.
-class BackgroundSink final : public spdlog::sinks::base_sink<std::mutex> {
+class BackgroundSink final : public spdlog::sinks::base_sink<PriorityMutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
     if (queued_bytes >= kMaxQueuedBytes) {
       ++dropped_line_count;
