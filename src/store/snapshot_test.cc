@@ -31,6 +31,23 @@ class SnapshotTest : public SnapshotFixture {
   }
 };
 
+TEST_F(SnapshotTest, OneListingSpansManyChunksThatWereDiscardedTwice) {
+  constexpr uint64_t kBlockCount = 200 * kBlocksPerChunk;
+  ASSERT_EQ(write(0, kBlockCount, RecordKind::kZero), IoError::kNone);
+  const Sequence first_version = last_sequence;
+  create_snapshot();
+  ASSERT_EQ(write(0, kBlockCount, RecordKind::kZero), IoError::kNone);
+  run_checkpoint();
+  const auto listing = wait_for<BlockListing>([&](auto done) {
+    get_replica().list_versions({BlockIndex(), BlockIndex(kBlockCount)}, Sequence(1),
+                                [done](IoError, BlockListing result) { done(std::move(result)); });
+  });
+  ASSERT_EQ(listing->runs.size(), 2);
+  EXPECT_EQ(listing->runs[0].version, first_version);
+  EXPECT_EQ(listing->runs[1].version, last_sequence);
+  for (const BlockRun& run : listing->runs) EXPECT_EQ(run.block_count, kBlockCount);
+}
+
 TEST_F(SnapshotTest, KeepsOneHundredSnapshotsAcrossARestart) {
   std::vector<Sequence> snapshots;
   for (int count = 0; count < 100; ++count) {

@@ -112,6 +112,16 @@ TEST_P(FillTest, SlicesOfASilentSourceMoveAlthoughTheOrderListsIt) {
   EXPECT_EQ(target->get_coverage().get_complete_through(), kOrderedSequence);
 }
 
+TEST_P(FillTest, CopyOfZeroedRangesCountsAsProgress) {
+  const BlockRun run{BlockIndex(), kBlocksPerChunk, kOrderedSequence, true};
+  for (Replica* source : sources) {
+    ASSERT_EQ(run_operation([&](auto done) { source->write_blocks({&run, 1}, {}, {}, done); }),
+              IoError::kNone);
+  }
+  run_fill();
+  EXPECT_GT(fill->get_totals().zero_run_bytes, 0);
+}
+
 TEST_P(FillTest, MissedReadsGoFirstAndThenHotChunks) {
   for (const uint64_t chunk : {10, 20, 30, 40}) {
     write_to_sources(get_first_block(ChunkIndex(chunk)), kMaxTransferBlocks);

@@ -9,7 +9,11 @@ namespace {
 // A prefix ends at this cost, of which a chunk summary has one, or after kMaxRunCount stored runs.
 constexpr uint64_t kMaxCost = 1024;
 constexpr uint64_t kPageCost = 31;
+// It mostly has one run, of a discard that spans many chunks.
+constexpr uint64_t kZeroPageCost = 3;
 constexpr size_t kMaxRunCount = kBlocksPerChunk;
+// The rows of consecutive chunks are read together, until they are this many.
+constexpr size_t kMinBatchPageCount = kPagesPerChunk;
 
 }  // namespace
 
@@ -42,7 +46,7 @@ void VersionQuery::select_chunks(const BlockMap& map) {
           map.get_version_page_mask(chunk, filter_.min_version) & requested_pages;
       if (chunks_.empty() || chunks_.back().index != chunk) chunks_.push_back({.index = chunk});
       chunks_.back().page_mask |= page_mask;
-      cost += kPageCost * std::popcount(page_mask);
+      cost += page_mask == kZeroPageBit ? kZeroPageCost : kPageCost * std::popcount(page_mask);
     }
   }
 }
@@ -50,25 +54,33 @@ void VersionQuery::select_chunks(const BlockMap& map) {
 absl::Status VersionQuery::read_rows(MapReader& reader, const PageStorage& pages,
                                      const Geometry& geometry) {
   size_t remaining_count = filter_.accepts_prefix ? kMaxRunCount : SIZE_MAX;
-  for (Chunk& chunk : chunks_) {
+  for (std::span<Chunk> unread = chunks_; !unread.empty();) {
     std::vector<PageId> ids;
-    for (uint32_t mask = chunk.page_mask; mask != 0; mask &= mask - 1) {
-      ids.push_back({replica_key_, get_lowest_page(chunk.index, mask)});
+    std::vector<size_t> chunk_indexes;  // In `unread`, for each of `ids`.
+    size_t count = 0;
+    for (; count < unread.size() && ids.size() < kMinBatchPageCount; ++count) {
+      for (uint32_t mask = unread[count].page_mask; mask != 0; mask &= mask - 1) {
+        ids.push_back({replica_key_, get_lowest_page(unread[count].index, mask)});
+        chunk_indexes.push_back(count);
+      }
     }
-    VersionRuns runs;
     const auto add_page = [&](size_t index, const RunList& page) {
-      append_page_runs(runs, ids[index].index, page);
+      append_page_runs(unread[chunk_indexes[index]].runs, ids[index].index, page);
     };
     REMORA_RETURN_IF_ERROR(pages.read_pages(reader, ids, add_page));
     REMORA_ASSIGN_OR_RETURN(const auto rows, read_history_rows(reader, geometry, ids));
-    for (const VersionRuns& row : rows) runs.insert(runs.end(), row.begin(), row.end());
-    chunk.runs = filter_runs(runs);
-    if (chunk.runs.size() >= remaining_count) {
-      end_block_ = chunk.runs[remaining_count - 1].end;
-      std::erase_if(chunk.runs, [&](const VersionRun& run) { return run.begin >= end_block_; });
-      break;
+    for (size_t index = 0; index < ids.size(); ++index)
+      std::ranges::copy(rows[index], std::back_inserter(unread[chunk_indexes[index]].runs));
+    for (Chunk& chunk : unread.first(count)) {
+      chunk.runs = filter_runs(chunk.runs);
+      if (chunk.runs.size() >= remaining_count) {
+        end_block_ = chunk.runs[remaining_count - 1].end;
+        std::erase_if(chunk.runs, [&](const VersionRun& run) { return run.begin >= end_block_; });
+        return absl::OkStatus();
+      }
+      remaining_count -= chunk.runs.size();
     }
-    remaining_count -= chunk.runs.size();
+    unread = unread.subspan(count);
   }
   return absl::OkStatus();
 }
