@@ -191,6 +191,18 @@ TEST_F(BitRotTest, ScrubRetriesFailedReadBlockByBlock) {
   expect_only_rotten_block_damaged();
 }
 
+TEST_F(BitRotTest, ScrubFindsACorruptMapPageThatNoRequestReads) {
+  ASSERT_EQ(write(0, kBlocksPerChunk, RecordKind::kZero), IoError::kNone);
+  ASSERT_EQ(write(get_replica().get_info().chunk_count / 2 * kBlocksPerChunk, 1), IoError::kNone);
+  scheduler.run_for(1h);
+  ASSERT_EQ(store->get_health(), absl::OkStatus());
+  for (auto& [key, value] : map_state.rows) {
+    if (key.front() == SimulatedMapState::kPageBlockPrefix && !value.empty()) value.front() ^= 1;
+  }
+  scheduler.run_for(61min);
+  EXPECT_TRUE(absl::IsDataLoss(store->get_health())) << store->get_health();
+}
+
 TEST_F(BitRotTest, PersistentReadFailuresTakeStoreOutOfService) {
   disk.get_options().read_failure_probability = 1;
   scheduler.run_for(1h);

@@ -15,6 +15,8 @@ Scrubber::Scrubber(Device& device, const Geometry& geometry, SegmentTable& segme
     : device_(device),
       geometry_(geometry),
       segments_(segments),
+      replicas_(replicas),
+      versions_(versions),
       checkpointer_(checkpointer),
       trigger_(trigger),
       segment_period_(period / geometry.segment_count),
@@ -37,14 +39,35 @@ void Scrubber::scrub_next_segment() {
   deadline_ = device_.get_loop().get_time() + segment_period_;
   const SegmentIndex segment =
       (checkpointer_.get_next_checkpoint().scrub_segment() + 1) % geometry_.segment_count;
-  if (!segments_.has_live_blocks(segment)) return finish_segment(segment);
+  if (!segments_.has_live_blocks(segment)) return scrub_map(segment);
   segments_.pin(segment);
   scan_.start(
       segment, {kPause}, [this](auto /*blocks*/) { scan_.scan_next_section(); },
       [this, segment] {
         segments_.unpin(segment);
-        finish_segment(segment);
+        scrub_map(segment);
       });
+}
+
+void Scrubber::scrub_map(SegmentIndex segment, ReplicaKey key, ChunkIndex chunk) {
+  if (device_.is_failed()) return;
+  const ReplicaTable::States& states = replicas_.get_states();
+  for (auto entry = states.lower_bound(key); entry != states.end(); ++entry) {
+    ReplicaState& state = *entry->second;
+    const auto get_part_start = [&](uint64_t index) {
+      return ChunkIndex(state.get_info().chunk_count * index / geometry_.segment_count);
+    };
+    const ChunkIndex first_chunk =
+        std::max(get_part_start(segment), entry->first == key ? chunk : ChunkIndex());
+    const ChunkIndex end_chunk = get_part_start(segment + 1);
+    if (first_chunk >= end_chunk || state.is_deleted()) continue;
+    const ChunkIndex next_chunk = state.get_map().find_written_chunk(first_chunk);
+    if (next_chunk >= end_chunk) continue;
+    return versions_.verify_chunk(state, next_chunk, [=, this, next_key = entry->first](IoError) {
+      timer_.start(kPause, [=, this] { scrub_map(segment, next_key, next_chunk + 1); });
+    });
+  }
+  finish_segment(segment);
 }
 
 void Scrubber::finish_segment(SegmentIndex segment) {

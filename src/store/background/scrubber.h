@@ -6,6 +6,7 @@
 namespace remora::store {
 
 // Verifies the live blocks of each segment once per period, and marks those that are damaged.
+// After the nth of N segments it also reads the map of the nth of N parts of each replica.
 // Checkpoints record its position, so that restarts do not keep it from the last segments.
 class Scrubber {
  public:
@@ -18,11 +19,15 @@ class Scrubber {
  private:
   void schedule_next_segment(Duration delay);
   void scrub_next_segment();
+  // Continues at `chunk` of the replica `key`, or with the next replica.
+  void scrub_map(SegmentIndex segment, ReplicaKey key = 0, ChunkIndex chunk = {});
   void finish_segment(SegmentIndex segment);
 
   Device& device_;
   Geometry geometry_;
   SegmentTable& segments_;
+  ReplicaTable& replicas_;
+  VersionLoader& versions_;
   Checkpointer& checkpointer_;
   CheckpointTrigger& trigger_;
   Duration segment_period_;

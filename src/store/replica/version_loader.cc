@@ -29,6 +29,16 @@ void VersionLoader::load_versions(ReplicaKey key, VersionFilter filter, Completi
               : device_.read_map(std::move(job), std::move(finish_query));
 }
 
+void VersionLoader::verify_chunk(ReplicaState& state, ChunkIndex chunk, Disk::Completion done) {
+  VersionQuery query(state.get_key(), state.get_map(), state.get_snapshots(),
+                     {.blocks = {get_first_block(chunk), get_first_block(chunk + 1)}});
+  device_.read_map(
+      [query = std::move(query), &pages = pages_, geometry = geometry_](MapReader& reader) mutable {
+        return query.read_rows(reader, pages, geometry);
+      },
+      std::move(done));
+}
+
 BlockSet make_block_set(std::span<const BlockIndex> blocks) {
   BlockSet set;
   for (const BlockIndex block : blocks) set.add(block, block + 1);

@@ -18,6 +18,9 @@ class VersionLoader {
   // `done` runs after this call has returned. `is_repeated` selects Device::repeat_map_read().
   void load_versions(ReplicaKey key, VersionFilter filter, Completion done,
                      bool is_repeated = false);
+  // Reads the chunk's pages and history rows without the cache. A corrupt one takes the device out
+  // of service.
+  void verify_chunk(ReplicaState& state, ChunkIndex chunk, Disk::Completion done);
 
  private:
   Device& device_;
