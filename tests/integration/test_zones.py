@@ -1,4 +1,5 @@
 import collections
+import time
 
 import pytest
 
@@ -136,3 +137,19 @@ def test_spread_volume_restarts_after_the_loss_of_a_zone(cluster):
     handle = connect_nbd(uri)
     handle.pwrite(b"y" * 4096, 4096)
     assert handle.pread(8192, 0) == b"x" * 4096 + b"y" * 4096
+
+
+@pytest.mark.cluster(nodes=10, zones=2, replacement_delay=30)
+def test_spread_volume_restarts_after_spares_were_added_behind_a_partition(cluster, firewall):
+    cluster.run("volume create db --size 1MiB --host host0 --zones spread")
+    uri = cluster.run("volume attach db --host host0")["nbd_uri"]
+    connect_nbd(uri).pwrite(b"x" * 4096, 0)
+    zone_hosts = [f"host{index}" for index in range(5, 10)]
+    with firewall.separate_processes(["host0"], zone_hosts):
+        wait_until(lambda: count_members(cluster, "db")["zone1", "spare"] == 4)
+        time.sleep(12)  # Exceeds the timeout of a heartbeat and the delay of an exclusion.
+        cluster.kill("host0", *zone_hosts)
+    cluster.restart("host0")
+    wait_until(lambda: count_members(cluster, "db")
+               == {("zone0", "full"): 3, ("zone0", "spare"): 2})
+    assert connect_nbd(uri).pread(4096, 0) == b"x" * 4096

@@ -1,5 +1,7 @@
 #include "replication/owner/member_exclusion.h"
 
+#include "replication/record/witnesses.h"
+
 namespace remora {
 namespace {
 
@@ -17,16 +19,18 @@ void set_excluded(proto::VolumeRecord& record, const MemberLinks& links, MemberM
 MemberMask MemberExclusion::find_excludable_members() const {
   const Instant now = host_.loop.get_time();
   const MemberMask streaming = links_.select([](const auto& link) { return link.is_streaming(); });
-  const MemberMask failed = links_.select([](const MemberLink& link) {
-    return link.is_counted() && link.state == MemberLink::State::kFailed;
+  const MemberMask failed_witnesses = links_.select([this](const MemberLink& link) {
+    return link.state == MemberLink::State::kFailed &&
+           is_possible_witness(writer_.get_volume().record, link.member);
   });
   // While writes wait for a member, its return should not depend on etcd. But if they wait only for
-  // a second domain, three failed hosts would block the takeover that can replace them.
+  // a second domain, three failed witnesses would block the takeover that can replace them.
   const bool may_exclude =
       links_.can_commit(streaming) ||
-      (links_.has_quorum(streaming) && links_.count_hosts(failed) >= kCopyCount);
-  return failed & links_.select([&](const MemberLink& link) {
-    return link.is_reported_lost || (may_exclude && now >= link.failure_time + kExclusionDelay);
+      (links_.has_quorum(streaming) && links_.count_hosts(failed_witnesses) >= kCopyCount);
+  return links_.select([&](const MemberLink& link) {
+    return link.is_counted() && link.state == MemberLink::State::kFailed &&
+           (link.is_reported_lost || (may_exclude && now >= link.failure_time + kExclusionDelay));
   });
 }
 
