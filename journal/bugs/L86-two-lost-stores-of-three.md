@@ -20,3 +20,8 @@ Commit 3d6b13af deleted the exception, so that three hosts wait for `host remove
 - The removal counts only while the host is down, and only in the memory of the current owner. A takeover with an uncommitted tail needs that host back.
 - If it is the owner's host, the restarted owner waits again. That failed 5 of about 20,000 seeds. Removing the other lost host passed those five.
 - With guests on both lost hosts, that is no remedy either. One of about 32,000 further seeds never converged.
+
+## What could remove the command
+
+Each fence passes through the placement leader. One that has held its lease without a gap since two members confirmed the attachment knows that there was none, and could waive
+the lost members by itself. That would cover two lost disks beside a healthy etcd. It is not built: it needs the promised epoch in a member's report, and a count of the lease's gaps.
