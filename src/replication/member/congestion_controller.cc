@@ -19,14 +19,15 @@ constexpr int kCongestedSliceCount = 8;
 constexpr Duration kMinCongestedDuration = 15ms;
 constexpr Duration kMaxCongestedDuration = 50ms;  // Fewer slices suffice after this time.
 constexpr int kStepFactor = 2;                    // The stalls of several threads add up.
-constexpr Duration kMaxStep = 10ms;
+constexpr Duration kMaxStep = 20ms;
 constexpr Duration kStepTimeConstant = 500ms;
 constexpr Duration kBasePeriod = 30s;
 constexpr uint64_t kMinMeasuredBytes = kMaxTransferBlocks * kBlockBytes;
 
-constexpr double kLogIncreasePerSecond = 2;
+constexpr double kLogIncreasePerSecond = 1.7;
 constexpr double kSlowStartLogIncreasePerSecond = 100;
-constexpr Duration kMaxIncreaseInterval = 5ms;
+constexpr double kMaxLogIncrease = 0.5;  // For one slice.
+constexpr Duration kMaxIncreaseInterval = 20ms;
 constexpr Duration kIdleDelay = 1s;
 // A decrease sets the rate this far below the delivered one, so that the queue empties.
 constexpr double kDecreaseFactor = 0.85;
@@ -46,10 +47,12 @@ Duration CongestionController::Path::measure_delay(Duration transit_time, Instan
   return transit_time - std::min(min_transit_time, previous_min_transit_time);
 }
 
+// Whatever the delay, the rate falls only slowly below the proven one. So a burst of delays that
+// has another cause costs at most half of the rate.
 double CongestionController::get_bytes_per_second(Instant now) const {
   return now > last_slice_time_ + kIdleDelay
              ? static_cast<double>(controller_.get_rates().min_bytes_per_second)
-             : bytes_per_second_;
+             : std::max(bytes_per_second_, controller_.get_proven_bytes_per_second());
 }
 
 // Other hosts' guests tolerate about as much as this host's.
@@ -77,7 +80,7 @@ void CongestionController::increase_rate(Duration interval) {
   const double log_factor =
       convert_to_seconds(interval) *
       (last_decrease_time_ ? kLogIncreasePerSecond : kSlowStartLogIncreasePerSecond);
-  bytes_per_second_ = std::min(bytes_per_second_ * std::exp(log_factor),
+  bytes_per_second_ = std::min(bytes_per_second_ * std::exp(std::min(log_factor, kMaxLogIncrease)),
                                static_cast<double>(controller_.get_rates().max_bytes_per_second));
 }
 

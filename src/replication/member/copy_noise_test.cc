@@ -30,6 +30,9 @@ struct NoiseCase {
   double stall_ms = 0;
   // The device's time triples in every other period of this duration, independent of the copies.
   Duration slow_period{};
+  // Every round trip gradually takes up to this much longer, in bursts of about a second that cover
+  // a third of the time, independent of the copies.
+  double burst_delay_ms = 0;
   double round_trip_ms = 2.5;
   double jitter_ms = 0;  // Uniform, for each of a slice's packets, which arrive in order.
   bool has_guests_before_copies = true;
@@ -55,12 +58,20 @@ class NoiseModel {
     });
   }
 
+  void start_bursts() {
+    repeat_randomly(0.4, [this] {
+      const Instant now = process_.get_time();
+      if (now >= burst_end_time_) burst_start_time_ = now;
+      burst_end_time_ = std::max(burst_end_time_, now + convert_ms(draw_exponential(1000)));
+    });
+  }
+
   void start_guests() {
     repeat_randomly(options_.guest_requests_per_second, [this] {
       const Duration device_time = draw_device_time(random_);
       const Instant end_time =
           enqueue_work(1e3 * options_.guest_utilization / options_.guest_requests_per_second) +
-          device_time + convert_ms(options_.round_trip_ms);
+          device_time + convert_ms(options_.round_trip_ms) + get_burst_delay();
       run_after_stalls(end_time, [this, device_time, start_time = process_.get_time()] {
         latencies_.push_back(process_.get_time() - start_time);
         for (Store& store : stores_) store.controller.record_guest_commit(start_time);
@@ -116,6 +127,13 @@ class NoiseModel {
                       std::lognormal_distribution(0.0, 0.5)(random));
   }
 
+  Duration get_burst_delay() {
+    const Instant now = process_.get_time();
+    return now < burst_end_time_
+               ? std::min(now - burst_start_time_, convert_ms(options_.burst_delay_ms))
+               : Duration::zero();
+  }
+
   Duration draw_one_way_time(int packet_count) {
     double jitter_ms = 0;
     for (int packet = 0; packet < packet_count; ++packet) {
@@ -153,8 +171,8 @@ class NoiseModel {
       const Instant now = process_.get_time();
       const Instant send_time =
           enqueue_work(1e3 * kSliceBytes / (options_.capacity_mib_per_second * kMiB));
-      store.last_request_arrival_time =
-          std::max(store.last_request_arrival_time, send_time + draw_one_way_time(1));
+      store.last_request_arrival_time = std::max(
+          store.last_request_arrival_time, send_time + draw_one_way_time(1) + get_burst_delay());
       store.last_slice_arrival_time = std::max(
           store.last_slice_arrival_time, store.last_request_arrival_time + draw_one_way_time(3));
       run_after_stalls(store.last_slice_arrival_time, [&, now] {
@@ -176,12 +194,15 @@ class NoiseModel {
   std::deque<Store> stores_;
   Instant queue_end_time_;
   Instant stall_end_time_;
+  Instant burst_start_time_;
+  Instant burst_end_time_;
   std::vector<Duration> latencies_;
   uint64_t copied_bytes_ = 0;
 };
 
 Result measure_case(const NoiseCase& options, uint64_t seed, bool has_copies) {
   NoiseModel model(options, seed);
+  if (options.burst_delay_ms != 0) model.start_bursts();
   if (options.has_guests_before_copies) model.start_guests();
   model.measure(10s);
   if (has_copies) model.start_copies();
@@ -232,6 +253,26 @@ INSTANTIATE_TEST_SUITE_P(
                           options.stall_ms = 50;
                         }),
         vary_noisy_host("SlowPeriods", [](NoiseCase& options) { options.slow_period = 3700ms; }),
+        vary_noisy_host("DelayBursts",
+                        [](NoiseCase& options) {
+                          options.burst_delay_ms = 60;
+                          options.stalls_per_second = 2;
+                        }),
+        vary_noisy_host("DelayBurstsWithoutGuests",
+                        [](NoiseCase& options) {
+                          options.burst_delay_ms = 60;
+                          options.stalls_per_second = 2;
+                          options.guest_requests_per_second = 0;
+                          options.min_copy_mib_per_second = 140;
+                        }),
+        vary_noisy_host("DelayBurstsWithLightGuests",
+                        [](NoiseCase& options) {
+                          options.burst_delay_ms = 60;
+                          options.stalls_per_second = 2;
+                          options.guest_requests_per_second = 150;
+                          options.guest_utilization = 0.05;
+                          options.min_copy_mib_per_second = 80;
+                        }),
         vary_noisy_host("SlowGuests", [](NoiseCase& options) { options.device_ms = 30; }),
         vary_noisy_host("LightGuests",
                         [](NoiseCase& options) {

@@ -44,6 +44,11 @@ constexpr Duration kPauseIntervalWithSlowGuests = 8 * CopyRateController::kPause
 constexpr size_t kInitialSampleCount = 4;
 
 constexpr double kAchievedRateWeight = 0.1;
+// Time constants of the sustained rate's average, and of the proven rate's decay.
+constexpr double kSustainedRateSeconds = 0.3;
+constexpr double kProvenRateSeconds = 3;
+constexpr double kProvenRateFraction = 0.5;  // Of the sustained rate.
+constexpr double kRecoveryFactor = 8;        // Of an increase below the proven rate.
 // A limit far above what the device or network delivers would only fill their queues, and would
 // need many windows to take effect when guests slow down.
 constexpr double kMaxLimitPerAchievedRate = 2;
@@ -147,13 +152,17 @@ double CopyRateController::update_achieved_rate(Instant now) {
   // At a low rate most windows have no slice.
   if (phase_ == Phase::kCopying) unmeasured_duration_ += now - window_start_time_;
   if (!is_copying(now)) {
-    achieved_bytes_per_second_ = 0;
+    achieved_bytes_per_second_ = sustained_bytes_per_second_ = proven_bytes_per_second_ = 0;
     unmeasured_duration_ = {};
   } else if (unmeasured_bytes_ > 0 && unmeasured_duration_ >= kMinWindowDuration / 2) {
-    const double window_rate = static_cast<double>(std::exchange(unmeasured_bytes_, 0)) /
-                               convert_to_seconds(std::exchange(unmeasured_duration_, {}));
-    achieved_bytes_per_second_ =
-        std::lerp(achieved_bytes_per_second_, window_rate, kAchievedRateWeight);
+    const double seconds = convert_to_seconds(std::exchange(unmeasured_duration_, {}));
+    const double rate = static_cast<double>(std::exchange(unmeasured_bytes_, 0)) / seconds;
+    achieved_bytes_per_second_ = std::lerp(achieved_bytes_per_second_, rate, kAchievedRateWeight);
+    sustained_bytes_per_second_ =
+        std::lerp(rate, sustained_bytes_per_second_, std::exp(-seconds / kSustainedRateSeconds));
+    proven_bytes_per_second_ =
+        std::max(proven_bytes_per_second_ * std::exp(-seconds / kProvenRateSeconds),
+                 kProvenRateFraction * sustained_bytes_per_second_);
   }
   return std::clamp(kMaxLimitPerAchievedRate * achieved_bytes_per_second_,
                     static_cast<double>(rates_.min_bytes_per_second),
@@ -178,7 +187,10 @@ void CopyRateController::update_rate(Signal& signal, double highest_rate, Instan
   } else if (result.has_timely_sample) {
     signal.sampled_bytes_per_second = rate;
   } else if (phase_ == Phase::kCopying && result.log_rate_factor >= 0) {
-    rate = std::min(rate * std::exp(result.log_rate_factor),
+    // The lateness has ended, so the rate returns quickly to one that was harmless before it.
+    const double recovered_rate = std::min(
+        rate * std::exp(kRecoveryFactor * result.log_rate_factor), proven_bytes_per_second_);
+    rate = std::min(std::max(rate * std::exp(result.log_rate_factor), recovered_rate),
                     std::max(highest_rate, kUnusedLimitDecay * rate));
   } else if (phase_ == Phase::kCopying) {
     // Only kUrgentTolerance takes the rate below the minimum.

@@ -72,6 +72,9 @@ class CopyRateController {
   double get_last_bytes_per_second() const { return get_slowest_signal().bytes_per_second; }
   Bottleneck get_rate_cause() const;
   double get_achieved_bytes_per_second() const { return achieved_bytes_per_second_; }
+  // A part of the highest rate that the copies have recently kept up. If delays begin below it,
+  // they probably have another cause.
+  double get_proven_bytes_per_second() const { return proven_bytes_per_second_; }
   // The rate outside pauses that delivers the guaranteed one, with which a copy ends under any
   // load.
   double get_guaranteed_bytes_per_second(bool is_repair) const;
@@ -112,8 +115,10 @@ class CopyRateController {
   std::atomic<Instant>* copy_end_time_ = nullptr;
   std::array<Signal, kSignalCount> signals_;
   Duration tolerated_commit_delay_{};
-  Duration transit_time_{};               // A moving average.
-  double achieved_bytes_per_second_ = 0;  // A moving average of the windows outside pauses.
+  Duration transit_time_{};                // A moving average.
+  double achieved_bytes_per_second_ = 0;   // A moving average of the windows outside pauses.
+  double sustained_bytes_per_second_ = 0;  // A slower one.
+  double proven_bytes_per_second_ = 0;
   // These two are not yet part of that average.
   uint64_t unmeasured_bytes_ = 0;
   Duration unmeasured_duration_{};
