@@ -20,6 +20,8 @@ constexpr Duration kPausePollInterval = 10ms;
 // A switchover makes up to three synced writes, and each can wait this long behind copies. On a
 // store whose guests' appends take longer, slices may too.
 constexpr Duration kTargetStoreLatency = 8ms;
+// Their latency then sets the rate, and unlike that target it tells a queue from a slow host.
+constexpr int kMinStoreRequestCountWithGuests = 16;
 
 // The rate is the bottleneck unless slices leave this fraction of it unused.
 constexpr double kMaxUnusedFraction = 0.25;
@@ -32,25 +34,42 @@ Duration get_copy_time(uint64_t size_bytes, double bytes_per_second) {
 
 }  // namespace
 
+CopyThrottle::Waiter CopyThrottle::Queue::pop_waiter(Instant now) {
+  const bool is_new_chunk_next =
+      started_chunks.empty() ||
+      (!new_chunks.empty() &&
+       new_chunks.front().acquire_time <
+           std::min(started_chunks.front().acquire_time, now - kMaxOvertakenDuration));
+  std::deque<Waiter>& waiters = is_new_chunk_next ? new_chunks : started_chunks;
+  Waiter waiter = std::move(waiters.front());
+  waiters.pop_front();
+  wait_start_time = now;
+  return waiter;
+}
+
 void CopyThrottle::acquire(uint64_t size_bytes, Priority priority, Callback<void()> start) {
   // A malformed request may name any purpose.
-  auto& [waiters, wait_start_time] =
-      queues_.at(proto::FillPurpose_IsValid(priority.purpose) ? priority.purpose : 0);
-  if (waiters.empty()) wait_start_time = loop_.get_time();
-  waiters.insert(priority.is_chunk_started ? waiters.begin() : waiters.end(),
-                 Waiter{size_bytes, std::move(start), priority});
+  size_t index = proto::FillPurpose_IsValid(priority.purpose) ? priority.purpose : 0;
+  if (index == proto::FILL_PURPOSE_REPAIR && priority.is_critical) index = kCriticalQueueIndex;
+  Queue& queue = queues_.at(index);
+  const Instant now = loop_.get_time();
+  if (queue.get_size() == 0) queue.wait_start_time = now;
+  (priority.is_chunk_started ? queue.started_chunks : queue.new_chunks)
+      .push_back({size_bytes, std::move(start), priority, now});
   if (!timer_.is_running()) schedule_waiters();
 }
 
-void CopyThrottle::change_purpose(const void* fill, proto::FillPurpose purpose) {
+void CopyThrottle::change_purpose(const void* fill, proto::FillPurpose purpose, bool is_critical) {
   std::deque<Waiter> moved_waiters;
   for (Queue& queue : queues_) {
-    for (Waiter& waiter : std::exchange(queue.waiters, {})) {
-      (waiter.priority.fill == fill ? moved_waiters : queue.waiters).push_back(std::move(waiter));
+    for (std::deque<Waiter>* waiters : {&queue.started_chunks, &queue.new_chunks}) {
+      for (Waiter& waiter : std::exchange(*waiters, {}))
+        (waiter.priority.fill == fill ? moved_waiters : *waiters).push_back(std::move(waiter));
     }
   }
   for (Waiter& waiter : moved_waiters) {
     waiter.priority.purpose = purpose;
+    waiter.priority.is_critical = is_critical;
     acquire(waiter.size_bytes, waiter.priority, std::move(waiter.start));
   }
 }
@@ -64,8 +83,13 @@ void CopyThrottle::refund(uint64_t size_bytes) {
 
 size_t CopyThrottle::get_waiter_count() const {
   size_t waiter_count = 0;
-  for (const Queue& queue : queues_) waiter_count += queue.waiters.size();
+  for (const Queue& queue : queues_) waiter_count += queue.get_size();
   return waiter_count;
+}
+
+bool CopyThrottle::has_waiting_repair() const {
+  return queues_[proto::FILL_PURPOSE_REPAIR].get_size() + queues_[kCriticalQueueIndex].get_size() !=
+         0;
 }
 
 std::optional<uint64_t> CopyThrottle::get_limit() const {
@@ -120,8 +144,8 @@ void CopyThrottle::record_slot(Duration unused_duration, Instant now) {
 CopyThrottle::Queue* CopyThrottle::choose_queue(Instant now) {
   Queue* chosen = nullptr;
   for (Queue& queue : queues_) {
-    const bool is_paused = get_limit() == 0 && &queue != &queues_[proto::FILL_PURPOSE_REPAIR];
-    if (queue.waiters.empty() || is_paused) continue;
+    const bool is_paused = get_limit() == 0 && &queue < &queues_[proto::FILL_PURPOSE_REPAIR];
+    if (queue.get_size() == 0 || is_paused) continue;
     const bool is_starved = chosen != nullptr && now - chosen->wait_start_time >= kMaxStarvation &&
                             chosen->wait_start_time < queue.wait_start_time;
     if (!is_starved) chosen = &queue;
@@ -138,8 +162,10 @@ void CopyThrottle::finish_store_request(Instant start_time) {
   } else if (store_request_count_ >= store_request_limit_) {
     store_request_limit_ += 0.5;
   }
-  store_request_limit_ =
-      std::clamp<double>(store_request_limit_, kMinStoreRequestCount, kMaxStoreRequestCount);
+  store_request_limit_ = std::clamp<double>(
+      store_request_limit_,
+      controller_.has_guests(now) ? kMinStoreRequestCountWithGuests : kMinStoreRequestCount,
+      kMaxStoreRequestCount);
   --store_request_count_;
   if (!timer_.is_running()) schedule_waiters();
 }
@@ -172,9 +198,7 @@ bool CopyThrottle::start_waiter(Instant now, Instant max_start_time) {
       store_request_count_ >= store_request_limit_) {
     return false;
   }
-  queue->wait_start_time = now;
-  Waiter waiter = std::move(queue->waiters.front());
-  queue->waiters.pop_front();
+  Waiter waiter = queue->pop_waiter(now);
   slot_duration_ = get_copy_time(waiter.size_bytes, bytes_per_second);
   const Duration burst =
       std::max(std::clamp(controller_.get_tolerated_commit_delay(), kMinBurst, kMaxBurst),

@@ -14,6 +14,8 @@ class CopyThrottle {
  public:
   // A lower purpose still gets one slice in this time.
   static constexpr Duration kMaxStarvation = 100ms;
+  // A slice that has waited this long no longer yields to started chunks.
+  static constexpr Duration kMaxOvertakenDuration = 5s;
   // Bounds of the slices that the store may read or write at once.
   static constexpr int kMinStoreRequestCount = 1;
   static constexpr int kMaxStoreRequestCount = 128;
@@ -23,6 +25,7 @@ class CopyThrottle {
     // Goes first within its purpose, so that a low rate completes one chunk after another.
     bool is_chunk_started = false;
     const void* fill = nullptr;  // Identifies the caller in change_purpose().
+    bool is_critical = false;    // Of a repair, which then precedes the other repairs.
   };
 
   enum class Direction : uint8_t { kReceive, kSend };
@@ -40,7 +43,7 @@ class CopyThrottle {
   // Runs `start` when `size_bytes` may be copied. Each fill has a bounded number of slices waiting.
   void acquire(uint64_t size_bytes, Priority priority, Callback<void()> start);
   // Applies `purpose` to the waiting slices of `fill`, so that a paused copy can become a repair.
-  void change_purpose(const void* fill, proto::FillPurpose purpose);
+  void change_purpose(const void* fill, proto::FillPurpose purpose, bool is_critical);
   // Returns bytes that were acquired and not copied.
   void refund(uint64_t size_bytes);
   void record_slice(const std::string& source_host, const CongestionController::Slice& slice) {
@@ -69,15 +72,23 @@ class CopyThrottle {
     uint64_t size_bytes;
     Callback<void()> start;
     Priority priority;
+    Instant acquire_time;
   };
 
   struct Queue {
-    std::deque<Waiter> waiters;
+    size_t get_size() const { return started_chunks.size() + new_chunks.size(); }
+    Waiter pop_waiter(Instant now);
+
+    // Each is in the order of arrival.
+    std::deque<Waiter> started_chunks;
+    std::deque<Waiter> new_chunks;
     Instant wait_start_time;  // Of the first waiter, since it became the first.
   };
 
+  static constexpr size_t kCriticalQueueIndex = proto::FILL_PURPOSE_REPAIR + 1;
+
   std::optional<uint64_t> get_limit() const;
-  bool has_waiting_repair() const { return !queues_[proto::FILL_PURPOSE_REPAIR].waiters.empty(); }
+  bool has_waiting_repair() const;
   double get_bytes_per_second();
   void record_slot(Duration unused_duration, Instant now);
   // Returns null if nothing may start.
@@ -92,7 +103,7 @@ class CopyThrottle {
   CopyRateController& controller_;
   const Direction direction_;
   CongestionController* const congestion_;
-  std::array<Queue, proto::FillPurpose_ARRAYSIZE> queues_;  // By purpose.
+  std::array<Queue, kCriticalQueueIndex + 1> queues_;  // By purpose, up to that index.
   Instant next_start_time_;
   Instant guaranteed_start_time_;  // Of the next slice at the guaranteed rate.
   Instant last_start_time_ = Instant::min();

@@ -260,12 +260,34 @@ TEST_F(CopyThrottleTest, StartedChunksGoFirst) {
   EXPECT_THAT(order, testing::ElementsAre(2, 1));
 }
 
+TEST_F(CopyThrottleTest, StartedChunksDoNotStarveANewOne) {
+  std::function<void()> continue_chunk = [&] {
+    throttle.acquire(kMiB, {.is_chunk_started = true}, continue_chunk);
+  };
+  continue_chunk();
+  bool has_started = false;
+  throttle.acquire(kMiB, {}, [&] { has_started = true; });
+  scheduler.run_for(CopyThrottle::kMaxOvertakenDuration + 100ms);
+  EXPECT_TRUE(has_started);
+}
+
+TEST_F(CopyThrottleTest, CriticalRepairsPrecedeOthersAlsoDuringAPause) {
+  controller.set_limit(0);
+  std::vector<int> order;
+  for (const int index : {1, 2}) {
+    throttle.acquire(kMiB, {.purpose = proto::FILL_PURPOSE_REPAIR, .is_critical = index == 2},
+                     [&, index] { order.push_back(index); });
+  }
+  scheduler.run_for(1s);
+  EXPECT_THAT(order, testing::ElementsAre(2, 1));
+}
+
 TEST_F(CopyThrottleTest, StartsAPausedSliceOnceItsFillBecomesARepair) {
   controller.set_limit(0);
   std::array<bool, 2> has_started{};
   for (bool& flag : has_started) throttle.acquire(kKiB, {.fill = &flag}, [&flag] { flag = true; });
   scheduler.run_for(1s);
-  throttle.change_purpose(&has_started[1], proto::FILL_PURPOSE_REPAIR);
+  throttle.change_purpose(&has_started[1], proto::FILL_PURPOSE_REPAIR, /*is_critical=*/false);
   scheduler.run_for(1s);
   EXPECT_THAT(has_started, testing::ElementsAre(false, true));
 }

@@ -66,7 +66,8 @@ uint64_t count_data_chunks(std::span<const BlockRun> runs) {
 }  // namespace
 
 void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
-  if (order.purpose() != order_.purpose()) throttle_.change_purpose(this, order.purpose());
+  if (order.purpose() != order_.purpose() || order.is_critical() != order_.is_critical())
+    throttle_.change_purpose(this, order.purpose(), order.is_critical());
   order_ = order;
   role_ = role;
   cancel_requests_to_hung_sources();
@@ -122,6 +123,10 @@ uint64_t FillTarget::choose_slice_bytes() {
   return sizer_.get_block_count() * kBlockBytes;
 }
 
+CopyThrottle::Priority FillTarget::get_priority(bool is_chunk_started) const {
+  return {order_.purpose(), is_chunk_started, this, order_.is_critical()};
+}
+
 void FillTarget::schedule_pass() {
   if (is_pass_scheduled_ || passes_.size() == kMaxPassCount || order_.sources().empty() ||
       !queue_.may_have_pending_chunks()) {
@@ -130,7 +135,7 @@ void FillTarget::schedule_pass() {
   is_pass_scheduled_ = true;
   // The chunk is chosen after the wait, when the latest reads are known.
   const uint64_t slice_bytes = choose_slice_bytes();
-  throttle_.acquire(slice_bytes, {.purpose = order_.purpose(), .fill = this},
+  throttle_.acquire(slice_bytes, get_priority(/*is_chunk_started=*/false),
                     lifetime_.guard([this, slice_bytes] {
                       is_pass_scheduled_ = false;
                       start_pass(slice_bytes);
@@ -193,8 +198,7 @@ bool FillTarget::retry_slice(PassIterator pass) {
 
 void FillTarget::acquire_slice(PassIterator pass) {
   pass->slice_bytes = choose_slice_bytes();
-  throttle_.acquire(pass->slice_bytes,
-                    {.purpose = order_.purpose(), .is_chunk_started = true, .fill = this},
+  throttle_.acquire(pass->slice_bytes, get_priority(/*is_chunk_started=*/true),
                     lifetime_.guard([this, pass] { request_slice(pass); }));
 }
 
@@ -203,6 +207,7 @@ void FillTarget::request_slice(PassIterator pass) {
   *request.mutable_source() =
       metadata::make_replica_address(replica_.get_info().volume_id, pass->source);
   request.set_purpose(order_.purpose());
+  request.set_is_critical(order_.is_critical());
   request.set_accepts_damage(pass->attempt_count > order_.sources_size());
   request.set_first_block(pass->next_block.value());
   request.set_includes_history(true);

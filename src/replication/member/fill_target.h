@@ -65,6 +65,7 @@ class FillTarget {
   BlockSet find_damaged_blocks(const Pass& pass) const;
   void cancel_requests_to_hung_sources();
   uint64_t choose_slice_bytes();
+  CopyThrottle::Priority get_priority(bool is_chunk_started) const;
   void schedule_pass();
   void start_pass(uint64_t slice_bytes);
   uint64_t choose_source_index();

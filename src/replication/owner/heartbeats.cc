@@ -130,12 +130,14 @@ proto::FillOrder Heartbeats::make_fill_order(const MemberLink& target) const {
   const bool serves_guest =
       target.is_local || target.member.host() == record_.successor().attachment().host();
   // At the start of an epoch, no other full member has shown yet that it is complete.
-  if (!links_.has_quorum([&](const MemberLink& link) {
-        const bool is_unknown = &link != &target && link.state != MemberLink::State::kFailed &&
-                                !link.session.has_answered_fill_order;
-        return link.session.is_complete || (link.is_full() && is_unknown);
-      })) {
+  const MemberMask complete_members = links_.select([&](const MemberLink& link) {
+    const bool is_unknown = &link != &target && link.state != MemberLink::State::kFailed &&
+                            !link.session.has_answered_fill_order;
+    return link.session.is_complete || (link.is_full() && is_unknown);
+  });
+  if (!links_.has_quorum(complete_members)) {
     order.set_purpose(proto::FILL_PURPOSE_REPAIR);
+    order.set_is_critical(links_.count_hosts(complete_members) <= 1);
   } else if (serves_guest) {
     order.set_purpose(proto::FILL_PURPOSE_LOCALITY);
   }
