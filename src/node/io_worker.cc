@@ -49,7 +49,10 @@ IoWorker::IoWorker(const WorkerContext& context, NodeThread thread, Events event
                       });
                 },
             .record_commit = std::bind_front(&IoWorker::record_commit, this),
-            .pace_rewrite = std::bind_front(&RewriteThrottle::acquire, &rewrite_throttle_)},
+            .pace_rewrite =
+                [this](const Rewrite& rewrite, Rewrite::StartCallback start) {
+                  events_.pace_rewrite(rewrite, bind_to_loop(host_.loop, std::move(start)));
+                }},
       attachments_(host_, context.exporter, std::move(events_.on_attachments_loaded)),
       commands_(host_, attachments_, volume_server_) {
   rewrite_throttle_.get_controller().publish_copy_end_time(events_.copy_end_time);
@@ -111,6 +114,13 @@ void IoWorker::record_commit(Instant issue_time) {
     });
   }
   commit_latencies_.push_back(now - issue_time);
+}
+
+void IoWorker::acquire_rewrite(const Rewrite& rewrite, Rewrite::StartCallback start) {
+  rewrite_throttle_.acquire(rewrite,
+                            [this, start = std::move(start)](Callback<void()> on_written) mutable {
+                              start(bind_to_loop(host_.loop, std::move(on_written)));
+                            });
 }
 
 void IoWorker::record_commit_latencies(std::span<const Duration> latencies) {

@@ -31,6 +31,8 @@ class IoWorker {
     // copying gets only those that it needs for its reference, and to know that there are guests.
     Callback<void(std::vector<Duration>, bool is_for_all_stores)> on_commit_latencies;
     Callback<bool(Instant now)> is_any_thread_copying;
+    // Leads to acquire_rewrite() of one thread, so that the host has one rate.
+    Callback<void(const Rewrite&, Rewrite::StartCallback)> pace_rewrite;
     // This thread copies until then.
     std::atomic<Instant>& copy_end_time;
   };
@@ -46,6 +48,7 @@ class IoWorker {
   // Continues a detached connection to a volume of this thread, or to one of its stores. Closes
   // it if that store has been removed.
   void adopt_connection(const rpc::Route& route, std::unique_ptr<Stream> stream);
+  void acquire_rewrite(const Rewrite& rewrite, Rewrite::StartCallback start);
   void record_commit_latencies(std::span<const Duration> latencies);
   // Returns the number of stores whose fills are waiting, or have progressed since the last call.
   int limit_copies(const proto::StoreCopyLimits& limits);

@@ -5,7 +5,7 @@
 
 namespace remora {
 
-// Paces the flattens and rollbacks of one thread, as a store's throttle does its fills. They yield
+// Paces the flattens and rollbacks of one host, as a store's throttle does its fills. They yield
 // to the commits of this host's guests, and to a queue that their own requests meet on any host.
 class RewriteThrottle {
  public:

@@ -20,7 +20,13 @@ WorkerSet::WorkerSet(const WorkerContext& context, const NodeThreads& node_threa
         [this, &loop = thread.loop](const auto& latencies, bool is_for_all_stores) {
           share_commit_latencies(latencies, is_for_all_stores, loop.get_time());
         },
-        std::bind_front(&WorkerSet::is_any_thread_copying, this), worker.copy_end_time};
+        std::bind_front(&WorkerSet::is_any_thread_copying, this),
+        [this](const Rewrite& rewrite, Rewrite::StartCallback start) {
+          post_task(0, [rewrite, start = std::move(start)](IoWorker& first_worker) mutable {
+            first_worker.acquire_rewrite(rewrite, std::move(start));
+          });
+        },
+        worker.copy_end_time};
     thread.loop.post([&worker, context, thread, events = std::move(events)]() mutable {
       worker.state = std::make_unique<IoWorker>(context, thread, std::move(events));
     });

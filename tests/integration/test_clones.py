@@ -1,7 +1,8 @@
 """`volume clone` and `volume flatten`."""
 
 import json
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -122,6 +123,27 @@ def test_flatten_keeps_concurrent_writes(cluster):
         flatten.result()
     cluster.run("volume delete image")
     guest.check_content()
+
+
+def test_flatten_waits_while_copies_are_paused_but_a_rollback_does_not(cluster):
+    guest = attach_clone(cluster, "image@v1", create_image(cluster))
+    cluster.run("copies pause")
+    assert cluster.run("volume rollback image@v1")["rewritten_bytes"] >= 8 * MIB
+    with ThreadPoolExecutor() as executor:
+        flatten = executor.submit(guest.volume.run, "flatten")
+        has_ended_in_pause = bool(wait([flatten], timeout=3).done)
+        cluster.run("copies resume")
+        flatten.result()
+    assert not has_ended_in_pause
+    guest.check_content()
+
+
+@pytest.mark.cluster(copy_rate="4MiB")
+def test_rollback_obeys_the_copy_rate(cluster):
+    create_image(cluster)
+    start_time = time.monotonic()
+    cluster.run("volume rollback image@v1")
+    assert time.monotonic() - start_time > 1.5  # The snapshot has 8 MiB of data.
 
 
 def test_long_chain_of_clones_flattens_itself(cluster):
