@@ -16,6 +16,7 @@ Hosts do not report which part of a copy its snapshots share, so the placement s
 last snapshot, which it will free, and asks again.
 
 **Open:** a hypervisor's certificate may not list them. A repeated incremental receive also counts the blocks that its rollback has rewritten, because the stream's blocks are not known beforehand.
+The expected failures are `test_hypervisor_restore_needs_no_space_for_the_content_that_it_discards` and `test_killed_incremental_that_fits_once_can_be_repeated`.
 
 **Tests:** `test_incremental_that_fits_only_without_its_base_is_refused`, `test_salvage_to_a_volume_is_refused_only_if_its_data_does_not_fit`,
 `test_restore_needs_no_space_for_the_content_that_it_discards`, `test_command_on_another_machine_fails_before_it_reads_the_export`.

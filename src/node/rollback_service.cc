@@ -28,7 +28,8 @@ void add_rollback_handler(HostContext& host, AttachmentTable& attachments, rpc::
         attachments.get_rollback(AttachmentId(attachment->get_identity().id()));
     if (!rollback) {
       rollback = std::make_unique<Rollback>(host, *attachment, record, *snapshot,
-                                            owner.get_stream().get_commit_point());
+                                            owner.get_stream().get_commit_point(),
+                                            request.discards_first());
     }
     if (rollback->get_snapshot_id() != snapshot->id())
       return responder.fail(absl::InvalidArgumentError("transfer_id belongs to another rollback"));

@@ -21,16 +21,14 @@ absl::StatusOr<VolumeState> read_volume_state(PlacementClient& client, const std
   return VolumeState{std::move(access), sources.record(), Sequence(volume.commit_point())};
 }
 
-}  // namespace
-
-absl::StatusOr<uint64_t> count_unshared_bytes(PlacementClient& client,
-                                              const std::string& volume_name) {
-  REMORA_ASSIGN_OR_RETURN(const auto volume, read_volume_state(client, volume_name));
-  if (volume.record.snapshots().empty()) return 0;
+// Returns the current data that was written after `since` and after the last snapshot, which
+// exists.
+absl::StatusOr<uint64_t> count_later_bytes(const VolumeState& volume, uint64_t since) {
   metadata::Ancestors layers;
   proto::Ancestor& base = *layers.Add() =
       metadata::make_ancestor(volume.record, *volume.record.snapshots().rbegin());
   base.set_size_bytes(volume.record.size_bytes());
+  base.set_sequence(std::max(base.sequence(), since));
   uint64_t block_count = 0;
   const auto count_blocks = [&](BlockIndex, const BlockListing& listing) {
     for (const BlockRun& run : listing.runs) block_count += run.is_zero ? 0 : run.block_count;
@@ -41,34 +39,35 @@ absl::StatusOr<uint64_t> count_unshared_bytes(PlacementClient& client,
   return block_count * kBlockBytes;
 }
 
-absl::StatusOr<uint64_t> count_rollback_bytes(PlacementClient& client,
-                                              const proto::SnapshotName& snapshot) {
+}  // namespace
+
+absl::StatusOr<uint64_t> count_unshared_bytes(PlacementClient& client,
+                                              const std::string& volume_name) {
+  REMORA_ASSIGN_OR_RETURN(const auto volume, read_volume_state(client, volume_name));
+  if (volume.record.snapshots().empty()) return 0;
+  return count_later_bytes(volume, /*since=*/0);
+}
+
+absl::StatusOr<RollbackBytes> count_rollback_bytes(PlacementClient& client,
+                                                   const proto::SnapshotName& snapshot) {
   REMORA_ASSIGN_OR_RETURN(const auto volume, read_volume_state(client, snapshot.volume()));
   REMORA_ASSIGN_OR_RETURN(const auto layers, metadata::list_layers(volume.record, snapshot.name()));
-  const Sequence last_snapshot(volume.record.snapshots().rbegin()->sequence());
   backup::SnapshotImage image(*volume.access, layers);
-  uint64_t added_count = 0;
-  uint64_t replaced_count = 0;
+  RollbackBytes bytes;
   const auto count_blocks = [&](BlockIndex, const BlockListing& listing) -> absl::Status {
-    // A write frees a block's data unless a snapshot has it.
-    BlockSet freed_blocks;
-    BlockSet other_blocks;
-    for (const BlockRun& run : listing.runs) {
-      (!run.is_zero && run.version > last_snapshot ? freed_blocks : other_blocks)
-          .add(run.first_block, run.first_block + run.block_count);
-    }
-    REMORA_ASSIGN_OR_RETURN(const uint64_t added, image.count_data_blocks(other_blocks, {}));
-    REMORA_ASSIGN_OR_RETURN(const uint64_t replaced, image.count_data_blocks(freed_blocks, {}));
-    added_count += added;
-    replaced_count += replaced;
+    BlockSet blocks;
+    for (const BlockRun& run : listing.runs)
+      blocks.add(run.first_block, run.first_block + run.block_count);
+    REMORA_ASSIGN_OR_RETURN(const uint64_t block_count, image.count_data_blocks(blocks, {}));
+    bytes.data_bytes += block_count * kBlockBytes;
     return absl::OkStatus();
   };
   proto::Ancestor base = layers[0];
   base.set_sequence(metadata::get_last_matching_sequence(
       volume.record, *metadata::find_snapshot(volume.record, base.snapshot_id())));
   REMORA_RETURN_IF_ERROR(image.list_later_blocks(base, volume.commit_point, count_blocks));
-  // A full store also refuses a write that replaces a block.
-  return std::max(added_count, std::min<uint64_t>(replaced_count, 1)) * kBlockBytes;
+  REMORA_ASSIGN_OR_RETURN(bytes.freed_bytes, count_later_bytes(volume, base.sequence()));
+  return bytes;
 }
 
 absl::StatusOr<uint64_t> count_flatten_bytes(PlacementClient& client,

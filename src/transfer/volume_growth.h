@@ -11,10 +11,14 @@ namespace remora {
 // without a snapshot, when the placement service knows that all data is freed.
 absl::StatusOr<uint64_t> count_unshared_bytes(PlacementClient& client,
                                               const std::string& volume_name);
-// These return the most data that is added. The volume of a rollback has no writer, and its result
-// is zero only if the rollback writes no data.
-absl::StatusOr<uint64_t> count_rollback_bytes(PlacementClient& client,
-                                              const proto::SnapshotName& snapshot);
+struct RollbackBytes {
+  uint64_t data_bytes = 0;
+  uint64_t freed_bytes = 0;
+};
+// The volume has no writer.
+absl::StatusOr<RollbackBytes> count_rollback_bytes(PlacementClient& client,
+                                                   const proto::SnapshotName& snapshot);
+// Returns the most data that is added.
 absl::StatusOr<uint64_t> count_flatten_bytes(PlacementClient& client,
                                              const std::string& volume_name);
 

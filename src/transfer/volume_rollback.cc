@@ -48,8 +48,9 @@ absl::StatusOr<uint64_t> run_rollback(PlacementClient& client, const proto::Snap
   while (true) {
     const auto progress = client.call_idempotent(rpc::kRollBackVolume, request);
     if (absl::IsResourceExhausted(progress.status()) && !request.has_data_bytes()) {
-      REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, count_rollback_bytes(client, snapshot));
-      request.set_data_bytes(data_bytes);
+      REMORA_ASSIGN_OR_RETURN(const RollbackBytes bytes, count_rollback_bytes(client, snapshot));
+      request.set_data_bytes(bytes.data_bytes);
+      request.set_freed_bytes(bytes.freed_bytes);
       continue;
     }
     REMORA_RETURN_IF_ERROR(progress.status());

@@ -85,6 +85,19 @@ absl::Status zero_volume(const std::string& uri, const std::string& name) {
   return writer.wait_for_writes();
 }
 
+// Until its first attachment, another command can take a new volume for one whose import was
+// killed.
+absl::Status ensure_target_is_empty(PlacementClient& client, const proto::VolumeStatus& created,
+                                    const std::string& uri) {
+  REMORA_ASSIGN_OR_RETURN(const auto volume, get_volume_status(client, created.name()));
+  if (!volume.is_importing() || !volume.snapshots().empty()) {
+    return absl::AlreadyExistsError(
+        fmt::format("another command has written volume '{}'", created.name()));
+  }
+  return volume.epoch() == created.epoch() + 1 ? absl::OkStatus()
+                                               : zero_volume(uri, created.name());
+}
+
 // The placement service counts all data of a volume with snapshots as kept. A caller that may not
 // list the blocks gets that refusal.
 absl::Status start_restore(PlacementClient& client, proto::VolumeUpdate update,
@@ -189,12 +202,18 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
   REMORA_ASSIGN_OR_RETURN(const auto volume, create_target(client, arguments, content));
 
   const Transfer transfer = make_transfer(volume);
-  absl::Status status = fill_volume(client, arguments, transfer, write_volume);
+  absl::Status status =
+      fill_volume(client, arguments, transfer,
+                  [&](const std::string& uri, uint64_t transfer_id) -> absl::Status {
+                    REMORA_RETURN_IF_ERROR(ensure_target_is_empty(client, volume, uri));
+                    return write_volume(uri, transfer_id);
+                  });
   if (status.ok()) return finish_transfer(client, arguments.name, transfer);
   if (const absl::Status cleanup = discard_volume(client, arguments.name, transfer);
       !cleanup.ok() && !absl::IsNotFound(cleanup)) {
     print_diagnostic(
-        fmt::format("remora: volume {} remains; detach and delete it if its state is importing: {}",
+        fmt::format("remora: volume {} remains; if it is importing and has no snapshot, detach and "
+                    "delete it: {}",
                     arguments.name, std::string(cleanup.message())));
   }
   return status;

@@ -12,8 +12,9 @@ from tests.integration.test_backup import start_command
 from tests.integration.test_clones import attach_clone
 from tests.integration.test_metrics import wait_for_values
 from tests.integration.test_space import write_until_stalled
-from tests.support.cluster import KIB, MIB, CommandError
-from tests.support.guest import Guest, create_filled_guest, is_command_complete, run_tool
+from tests.support.cluster import KIB, MIB, Cluster, CommandError
+from tests.support.guest import (BLOCK_BYTES, Guest, create_filled_guest, is_command_complete,
+                                 run_tool)
 from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -142,15 +143,20 @@ def test_flatten_is_refused_only_if_its_blocks_do_not_fit(cluster):
     assert not cluster.run("events --action 'volume export'")["events"]
 
 
-@pytest.mark.cluster(nodes=3, capacity="256MiB")
-def test_restore_needs_no_space_for_the_content_that_it_discards(cluster, tmp_path):
+def export_volume_of_half_a_store(cluster, path):
     guest = Guest(Volume(cluster, "db", 140 * MIB))
     guest.write(0, MIB)
     cluster.run("snapshot create db@s")
     guest.fill()
-    guest.volume.run("export", f"{tmp_path}/db.qcow2")
+    guest.volume.run("export", str(path))
     guest.volume.run("detach")
     wait_for_live_bytes(cluster, 140 * MIB)
+    return guest
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_restore_needs_no_space_for_the_content_that_it_discards(cluster, tmp_path):
+    guest = export_volume_of_half_a_store(cluster, tmp_path / "db.qcow2")
     guest.volume.run("restore", f"{tmp_path}/db.qcow2 --host host0 --overwrite")
     guest.connect(guest.volume.attach("host0"))
     guest.check_content()
@@ -166,3 +172,41 @@ def test_deep_clone_starts_no_flatten_that_does_not_fit(cluster):
         cluster.run(f"snapshot create {parent}@s")
     with expect_bug("G103"), suppress(CommandError):
         assert not cluster.run(f"volume clone {parent}@s deep")["is_flattening"]
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_rollback_on_full_stores_frees_space_before_it_writes(cluster):
+    """In the order of the blocks, 60 MiB of writes precede the first discard."""
+    guest = Guest(Volume(cluster, "db", 256 * MIB))
+    guest.write(0, 60 * MIB)
+    cluster.run("snapshot create db@s")
+    content = guest.expected.copy()
+    write_until_stalled(guest)
+    guest.volume.run("detach", "--force")
+    wait_for_live_bytes(cluster, 200 * MIB)
+    assert cluster.run("volume rollback db@s")["rewritten_bytes"] < 160 * MIB
+    guest.connect(guest.volume.attach("host0"))
+    guest.expected = content
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=4)
+def test_rollback_and_flatten_need_no_domain_that_has_no_store(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run("snapshot create db@s")
+    cluster.run("volume clone db@s vm")
+    guest.write()
+    guest.volume.run("detach")
+    with open(cluster.get_processes()["placement"]["config_path"], "a") as file:
+        file.write('domain_groups = ["host0=a", "host1=a", "host2=b", "host3=b"]\n')
+    cluster.restart("placement")
+    assert cluster.run("volume rollback db@s")["rewritten_bytes"] == BLOCK_BYTES
+    cluster.run("volume flatten vm")
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_hypervisor_restore_needs_no_space_for_the_content_that_it_discards(cluster, tmp_path):
+    export_volume_of_half_a_store(cluster, tmp_path / "db.qcow2")
+    hypervisor = Cluster(cluster.directory / "clients" / "hypervisor")
+    with expect_bug("G104", CommandError):
+        hypervisor.run(f"volume restore db {tmp_path}/db.qcow2 --host host0 --overwrite")

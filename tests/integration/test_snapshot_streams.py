@@ -3,20 +3,24 @@
 import json
 import os
 import re
+import select
 import shutil
 import signal
 import socket
 import struct
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from tests.integration.test_backup import start_command
 from tests.integration.test_events import list_events, wait_for_events
+from tests.integration.test_overcommit import wait_for_live_bytes
 from tests.integration.test_snapshots import check_snapshots, create_history
-from tests.support.cluster import BUILD_DIRECTORY, MIB, CommandError, run_cluster
+from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError, run_cluster
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -443,3 +447,78 @@ def test_documented_scripts_need_space_for_only_two_snapshots(cluster, remote_en
     uri = cluster.run("volume attach data-restored --host host0")["nbd_uri"]
     guest.connect(uri)
     guest.check_content()
+
+
+def test_failure_of_a_superseded_full_receive_keeps_later_snapshots(cluster):
+    _, full_stream, incremental_stream = create_two_streams(cluster)
+    with subprocess.Popen(make_command(cluster, "receive copy --host host1"),
+                          stdin=subprocess.PIPE) as process:
+        process.stdin.write(full_stream[:-28])
+        process.stdin.flush()
+        cluster.run("volume detach copy")
+        receive_snapshot(cluster, full_stream)
+        kill_receive_before_end_frame(cluster, incremental_stream)
+    assert process.returncode == 1
+    assert [entry["name"] for entry in cluster.run("snapshot list copy")["snapshots"]] == ["s0"]
+
+
+@contextmanager
+def start_receive_without_attachment(cluster, stream_path):
+    """Relays the command's requests until it has created volume `copy`, and after the block."""
+    relay_path = cluster.directory / "clients" / "volume-manager" / "relay.sock"
+    config_path = relay_path.with_name("client.toml")
+    config_path.write_text(
+        re.sub(r"(?m)^socket = .*", 'socket = "relay.sock"', config_path.read_text()))
+
+    def relay_until(is_done):
+        while True:
+            source = select.select([client, server], [], [], TIMEOUT_S)[0][0]
+            if source is client and is_done() or not (data := source.recv(MIB)):
+                return
+            (server if source is client else client).sendall(data)
+
+    with (socket.create_server(str(relay_path), family=socket.AF_UNIX) as listener,
+          socket.socket(socket.AF_UNIX) as server, stream_path.open("rb") as stream,
+          subprocess.Popen(make_command(Cluster(relay_path.parent), "receive copy --host host1"),
+                           stdin=stream) as process):
+        listener.settimeout(TIMEOUT_S)
+        server.connect(str(cluster.directory / "sockets" / "clients" / "volume-manager.sock"))
+        with listener.accept()[0] as client:
+            relay_until(lambda: "copy" in cluster.run_as_text("volume list"))
+            yield process
+            relay_until(lambda: False)
+
+
+@pytest.mark.parametrize("is_second_killed", [False, True])
+def test_full_receive_does_not_mix_with_one_that_overtakes_it(cluster, tmp_path, is_second_killed):
+    _, second_stream, _ = create_two_streams(cluster)
+    sparse_guest = Guest(Volume(cluster, "sparse", 8 * MIB))
+    sparse_guest.write(MIB)
+    cluster.run("snapshot create sparse@first")
+    (tmp_path / "first").write_bytes(send_snapshot(cluster, "sparse@first"))
+    cluster.run("volume clone db@s0 second")
+    with start_receive_without_attachment(cluster, tmp_path / "first") as process:
+        if is_second_killed:
+            kill_receive_before_end_frame(cluster, second_stream)
+        else:
+            receive_snapshot(cluster, second_stream)
+    expected = sparse_guest.expected if is_second_killed else read_volume(cluster, "second")
+    is_equal = read_volume(cluster, "copy") == expected
+    assert is_equal and process.returncode == (0 if is_second_killed else 1)
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_killed_incremental_that_fits_once_can_be_repeated(cluster):
+    with run_cluster("--nodes 3") as other:
+        guest = create_filled_guest(other, 85 * MIB)
+        other.run("snapshot create db@s0")
+        guest.fill()
+        other.run("snapshot create db@s1")
+        receive_snapshot(cluster, send_snapshot(other, "db@s0"))
+        stream = send_snapshot(other, "db@s1 --since s0")
+    kill_receive_before_end_frame(cluster, stream)
+    wait_for_live_bytes(cluster, 160 * MIB)
+    cluster.run("volume rollback copy@s0")
+    wait_for_live_bytes(cluster, 170 * MIB)
+    with expect_bug("G104", CommandError):
+        receive_snapshot(cluster, stream)

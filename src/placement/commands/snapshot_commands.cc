@@ -8,6 +8,7 @@
 #include "placement/commands/snapshot_creation.h"
 #include "placement/commands/volume_inspection.h"
 #include "placement/commands/volume_update.h"
+#include "placement/planning/initial_members.h"
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
@@ -205,10 +206,19 @@ void SnapshotCommands::roll_back_volume(const proto::SnapshotRequest& request,
     update.set_volume_id(record.id());
     update.set_restore_transfer_id(request.transfer_id());
     update.set_rollback_snapshot_id(snapshot->id());
-    if (request.has_data_bytes()) update.set_data_bytes(request.data_bytes());
+    if (request.has_data_bytes()) {
+      if (!record.is_importing()) {
+        const absl::Status status = check_growth_fits(context_.hosts, record, "the rollback",
+                                                      request.data_bytes(), request.freed_bytes());
+        if (!status.ok()) return done(status);
+      }
+      update.set_data_bytes(0);
+    }
+    // Space is scarce if the bound was refused, and is not checked for an importing volume.
+    const bool discards_first = request.has_data_bytes() || record.is_importing();
     auto poll = [=, this, host = record.attachment().host()](const proto::VolumeSummary&,
                                                              ProgressCallback done) {
-      poll_rollback(update, host, limits, std::move(done));
+      poll_rollback(update, host, discards_first, limits, std::move(done));
     };
     if (request.is_repeated() && record.rollback_snapshot_id() == snapshot->id())
       return poll({}, std::move(done));
@@ -219,7 +229,8 @@ void SnapshotCommands::roll_back_volume(const proto::SnapshotRequest& request,
 }
 
 void SnapshotCommands::poll_rollback(const proto::VolumeUpdate& update, const std::string& host,
-                                     const CommandLimits& limits, ProgressCallback done) {
+                                     bool discards_first, const CommandLimits& limits,
+                                     ProgressCallback done) {
   auto finish = [=, this](const proto::RollbackProgress& progress, ProgressCallback done) {
     if (!progress.is_finished()) return done(progress);
     proto::VolumeUpdate last_update = update;
@@ -232,6 +243,7 @@ void SnapshotCommands::poll_rollback(const proto::VolumeUpdate& update, const st
   proto::HostRollbackRequest request;
   request.set_volume_id(update.volume_id());
   request.set_transfer_id(update.restore_transfer_id());
+  request.set_discards_first(discards_first);
   context_.monitor.call_host(host, rpc::kHostRollBack, request, kHostTimeout,
                              on_success(std::move(done), finish));
 }

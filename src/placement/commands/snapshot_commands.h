@@ -42,7 +42,7 @@ class SnapshotCommands {
   void update_export(const proto::SnapshotRequest& request, const VersionedVolume& volume,
                      AttachmentCallback done);
   void poll_rollback(const proto::VolumeUpdate& update, const std::string& host,
-                     const CommandLimits& limits, ProgressCallback done);
+                     bool discards_first, const CommandLimits& limits, ProgressCallback done);
 
   Context context_;
   Lifetime lifetime_;

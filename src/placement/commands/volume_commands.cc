@@ -227,6 +227,11 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
       return done(absl::FailedPreconditionError(
           fmt::format("an import or restore has completed volume '{}'", record.name())));
     }
+    // A later receive may have completed the volume, and yet another one may have failed.
+    if (deletion.requires_importing && !record.snapshots().empty()) {
+      return done(
+          absl::FailedPreconditionError(fmt::format("volume '{}' has snapshots", record.name())));
+    }
     if (record.has_missing_proof() && !deletion.is_forced) {
       return done(metadata::check_record_is_proven(record));
     }

@@ -29,23 +29,31 @@ const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded
       excluded_domains, [&](const HostView& host) { return predicate(host) && host.has_space(); });
 }
 
-// True if stores in three domains have space for a copy of `copy_bytes`, instead of any that they
-// have. Hosts that are down count with their last report, since the writer can wait for them.
+// True if stores of three hosts have space for a copy of `copy_bytes`, instead of any that they
+// have. They must span three domains, or all that have a working store. Hosts that are down count
+// with their last report, since the writer can wait for them.
 bool do_copies_fit(const HostTable& hosts, const proto::VolumeRecord& record, uint64_t copy_bytes) {
+  DomainSet working_domains;
   DomainSet domains;
+  int host_count = 0;
   for (const auto& [name, host] : hosts.get_hosts()) {
     for (const StoreView& store : host.stores) {
+      if (store.is_failed) continue;
+      working_domains.insert(host.domain);
       uint64_t other_bytes = store.live_bytes;
       for (const proto::Member& member : record.members()) {
         if (StoreId(member.store_id()) != store.id) continue;
         other_bytes -=
             std::min(other_bytes, host.get_replica_bytes(ReplicaId(member.replica_id())));
       }
-      if (!store.is_failed && other_bytes + copy_bytes <= store.copy_limit_bytes)
-        domains.insert(host.domain);
+      if (other_bytes + copy_bytes > store.copy_limit_bytes) continue;
+      domains.insert(host.domain);
+      ++host_count;
+      break;
     }
   }
-  return std::ssize(domains) >= kCopyCount;
+  return host_count >= kCopyCount &&
+         (std::ssize(domains) >= kCopyCount || domains.size() == working_domains.size());
 }
 
 }  // namespace
@@ -113,8 +121,9 @@ absl::Status check_restore_fits(const HostTable& hosts, const proto::VolumeRecor
 }
 
 absl::Status check_growth_fits(const HostTable& hosts, const proto::VolumeRecord& record,
-                               const char* operation, uint64_t data_bytes) {
-  const uint64_t kept_bytes = get_copy_bytes(hosts, record);
+                               const char* operation, uint64_t data_bytes, uint64_t freed_bytes) {
+  const uint64_t copy_bytes = get_copy_bytes(hosts, record);
+  const uint64_t kept_bytes = copy_bytes - std::min(copy_bytes, freed_bytes);
   if (data_bytes == 0 || do_copies_fit(hosts, record, kept_bytes + data_bytes))
     return absl::OkStatus();
   return absl::ResourceExhaustedError(fmt::format(

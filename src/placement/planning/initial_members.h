@@ -19,9 +19,11 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
 // replace the content of the volume.
 absl::Status check_restore_fits(const HostTable& hosts, const proto::VolumeRecord& record,
                                 uint64_t data_bytes);
-// The same for `data_bytes` that `operation`, such as "the flatten", adds to the content.
+// The same for `data_bytes` that `operation`, such as "the flatten", adds to the content
+// after it has freed `freed_bytes`.
 absl::Status check_growth_fits(const HostTable& hosts, const proto::VolumeRecord& record,
-                               const char* operation, uint64_t data_bytes);
+                               const char* operation, uint64_t data_bytes,
+                               uint64_t freed_bytes = 0);
 // Returns the reported size of the volume's largest replica, with its snapshots.
 uint64_t get_copy_bytes(const HostTable& hosts, const proto::VolumeRecord& record);
 

@@ -23,7 +23,7 @@ std::unique_ptr<MemberSnapshotReader> open_change_reader(const HostContext& host
 }  // namespace
 
 Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
-                   const proto::Snapshot& snapshot, Sequence commit_point)
+                   const proto::Snapshot& snapshot, Sequence commit_point, bool discards_first)
     : host_(host),
       volume_id_(record.id()),
       device_(device),
@@ -33,6 +33,7 @@ Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::Vo
       end_block_(get_end_block(device.get_size_bytes())),
       changes_(open_change_reader(host, record, snapshot)),
       content_(open_content_reader(host, record, snapshot)),
+      is_discarding_(discards_first),
       wait_timer_(host.loop),
       loop_(host.loop) {}
 
@@ -61,8 +62,14 @@ void Rollback::advance() {
     start_task(task);
   }
   if (!is_listing_ && next_block_ < end_block_ && tasks_.size() < kMaxRequestCount) list_changes();
-  is_finished_ = next_block_ == end_block_ && tasks_.empty() && request_count_ == 0;
-  if (is_finished_) report_progress();
+  if (next_block_ < end_block_ || !tasks_.empty() || request_count_ != 0) return;
+  if (std::exchange(is_discarding_, false)) {
+    next_block_ = BlockIndex();
+    rewritten_bytes_ = 0;
+    return list_changes();
+  }
+  is_finished_ = true;
+  report_progress();
 }
 
 void Rollback::list_changes() {
@@ -84,7 +91,7 @@ void Rollback::list_changes() {
 // A long range is listed first, because it may be a discard of blocks that had no data.
 void Rollback::start_task(Task task) {
   const BlockIndex begin = task.blocks.begin;
-  if (begin >= snapshot_end_block_) return write_range(task.blocks, {});
+  if (is_discarding_ || begin >= snapshot_end_block_) return write_range(task.blocks, {});
   BlockIndex end = std::min(task.blocks.end, snapshot_end_block_);
   const bool reads_data = task.has_data || end - begin <= kMaxTransferBlocks;
   if (reads_data)

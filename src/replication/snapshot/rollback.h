@@ -13,8 +13,10 @@ namespace remora {
 class Rollback {
  public:
   // `device` is the volume of `record`. It has no write after `commit_point`, and no other writer.
+  // With `discards_first`, an extra pass frees the data of all those blocks before any is
+  // rewritten, so the rollback needs space only for its result.
   Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
-           const proto::Snapshot& snapshot, Sequence commit_point);
+           const proto::Snapshot& snapshot, Sequence commit_point, bool discards_first);
 
   uint64_t get_snapshot_id() const { return snapshot_id_; }
   // Calls `done` at the end, or after a short wait. Drops the previous call's `done`.
@@ -45,6 +47,7 @@ class Rollback {
   const BlockIndex end_block_;
   std::unique_ptr<MemberSnapshotReader> changes_;
   std::unique_ptr<SnapshotReader> content_;
+  bool is_discarding_;
   BlockIndex next_block_;  // The first one whose changes are not listed yet.
   bool is_listing_ = false;
   std::deque<Task> tasks_;
