@@ -19,6 +19,19 @@ The restarts added at most 1% to the copied bytes. **Wrong guess:** I had expect
 is known to be slow only once it has its copies, and the first ones are the largest. It is needed so that the freed slots are not filled again.
 The reserve changes nothing here, since no store passes 74%. `LeavesRoomForTheGuestsOfTheDrainingHost` fails without it.
 
+## On real hosts
+
+Seven hosts on a shared machine copied at a fixed 10 MiB/s each way, and one at 1 MiB/s. The drained host had 15 to 20 copies of 24 MiB.
+
+| The slow host | Before | The first version | Now |
+|---|---|---|---|
+| Is empty, so only a target | 25, 27, 33 s | 19, 21, 21, **48, 49, 50** s | 17, 19, 19, 21 s |
+| Also has copies, so it is a source | 51, 69, 74 s | 55, 59, 65 s | Not repeated |
+
+The first version restarted no copy that replaced another member. In the one slow run that I traced, the balancer had started a move from the host just before its drain.
+A slow source is not helped, and makes its targets look slow, which restarted two or three copies for nothing. From reading, a fill divides its first chunks evenly
+between its sources, and never takes one back.
+
 ## Decisions
 
 The rejected options were compared by reasoning, and not built.
@@ -39,6 +52,7 @@ The rejected options were compared by reasoning, and not built.
 
 ## What remains
 
+- The planner does not choose sources, so a slow one still holds small copies.
 - A local copy cannot avoid a slow host, and `host plan` does not know of slowness.
 - A target that makes no progress at all has no rate. It is replaced after the replacement delay.
 - A repair's copy is not restarted, because no member can be removed before three are complete.

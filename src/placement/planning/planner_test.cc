@@ -100,6 +100,7 @@ struct Inputs {
     proto::Member& member = *record.add_members() =
         make_member({&host, StoreId(has(":new-store") ? 2 : 1), role}, id);
     if (has(":replaces-B")) member.set_replaced_replica_id(2);
+    if (has(":restarted")) member.set_replaced_replica_id(99);
     if (has(":large") || has(":huge")) {
       const uint64_t live_bytes = has(":huge") ? 16 * kGiB : 10 * kGiB;
       hosts.update_host(host.name, [&](HostView& view) { view.replicas = {{id, {}, live_bytes}}; });
@@ -241,7 +242,8 @@ const std::vector<Scenario> kScenarios = {
     {"RepairPrefersFastHost", "A B C:absent D:slow E", "A B C D?", "A", "+E"},
     {"StragglerRestartsElsewhere", "A B C:draining D:slow E", "A:large B C D+", "A", "+E"},
     {"RestartedStragglerIsRemoved", "A C:draining B:slow D E F", "A:large B+ C D E+:replaces-B F?", "A", "-B"},
-    {"StragglerRestartsOnlyOnce", "A C:draining D E:slow F G", "A:large C D E+:replaces-B F? G?", "A", ""},
+    {"StragglerRestartsOnlyOnce", "A C:draining D E:slow F G", "A:large C D E+:restarted F? G?", "A", ""},
+    {"StragglerThatTheBalancerStartedRestarts", "A B:draining C D:slow E", "A:large B C D+:replaces-B", "A", "+E"},
     {"StragglerWithMoreDataThanTheDeficitStays", "A B C:draining D:slow E F", "A:huge B C D+:large E? F?", "A", ""},
     {"LocalCopyIsNoStraggler", "A:draining B C D:slow E F", "A:large B C D+ E? F?", "D", ""},
     {"LocalityWaitsForBusyGuestHost", "A B C D E:busy F", "A B C D? F?", "E", "", "", "other copies"},

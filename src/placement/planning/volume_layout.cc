@@ -334,10 +334,14 @@ proto::CopyPurpose VolumeLayout::get_copy_purpose(const MemberView& incoming) co
 bool VolumeLayout::is_straggler(const MemberView& member) const {
   const std::optional<Slowness>& slowness = member.host->slowness;
   if (!slowness || !member.is_incoming() || !member.is_kept || member.is_replaced ||
-      member.entry->replaced_replica_id() != 0 ||
       get_copy_purpose(member) != proto::COPY_PURPOSE_DRAIN) {
     return false;
   }
+  // The balancer's moves replace a full member, and a restart does not.
+  const ReplicaId replaced_id(member.entry->replaced_replica_id());
+  const auto replaced = std::ranges::find(members_, replaced_id, &MemberView::id);
+  if (replaced_id != ReplicaId() && (replaced == members_.end() || !replaced->is_full()))
+    return false;
   const auto copy_bytes = static_cast<double>(get_copy_bytes());
   const double remaining_bytes = copy_bytes - static_cast<double>(member.live_bytes);
   return member.live_bytes <= slowness->deficit_bytes &&

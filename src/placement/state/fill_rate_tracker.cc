@@ -1,5 +1,7 @@
 #include "placement/state/fill_rate_tracker.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace remora::placement {
@@ -53,6 +55,8 @@ void FillRateTracker::finish_sample(HostView& host, Entry& entry) {
     return host.slowness.reset();
   }
   if (!host.slowness) {
+    spdlog::info("host {} is slow: it receives copies at {:.1f} MiB/s, and the median is {:.1f}",
+                 host.name, entry.rate / kMiB, median_rate / kMiB);
     host.slowness.emplace();
     entry.slow_period_count = std::min(entry.slow_period_count + 1, kMaxSlowPeriodDoublings + 1);
   }
