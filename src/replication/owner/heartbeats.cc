@@ -170,9 +170,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
       session.acknowledged_sequence > stream_.get_commit_point()) {
     return listener_.handle_link_failure(link, absl::UnavailableError("it has restarted"));
   }
-  // Only a handover streams before the first report. Its next round follows the swap that records
-  // it, and so does not delay the first writes of the volumes that migrate with it.
-  const bool starts_round = !session.report && !link.is_streaming();
+  const bool is_first_report = !session.report;
   if (!session.has_applied_ends || session.report->boot_count != report.boot_count) {
     session.confirm_through = stream_.get_last_sequence();
   }
@@ -200,7 +198,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
   } else if (link.is_nearly_full != was_nearly_full) {
     stream_.handle_link_change();
   }
-  if (starts_round) {
+  if (is_first_report) {
     // The member now has a fill order to receive, and the others have another source. Failed
     // members wait for the periodic round: two that accept heartbeats but no appends would restart
     // each other.
