@@ -12,7 +12,12 @@
 namespace remora {
 namespace {
 
+// An internal attachment appends only a flatten's copies, which change no content. Zero would mean
+// that a claim has displaced no attachment.
+constexpr uint64_t kInternalWriterId = ~uint64_t{0};
+
 uint64_t get_writer_id(const proto::Attachment& attachment) {
+  if (attachment.is_internal()) return kInternalWriterId;
   return metadata::get_writer_id(attachment.id(), attachment.vm().memory_snapshot_id());
 }
 
@@ -85,7 +90,7 @@ absl::Status claim_attachment(proto::VolumeRecord& record, const proto::Attachme
 
 // Call it before close_epoch(). `last_write` is the last sequence that is not a release.
 void record_last_writer(proto::VolumeRecord& record, uint64_t writer_id, Sequence last_write) {
-  if (last_write <= Sequence(record.last_end())) return;
+  if (writer_id == kInternalWriterId || last_write <= Sequence(record.last_end())) return;
   record.set_last_writer_id(writer_id);
   record.set_last_write_sequence(last_write.value());
 }
@@ -95,8 +100,10 @@ uint64_t get_takeover_writer(const proto::VolumeRecord& record, bool is_after_re
   const proto::Successor& successor = record.successor();
   if (record.has_successor())
     return get_writer_id(is_after_release ? successor.attachment() : successor.source());
-  const bool is_displaced = record.is_forced() && record.displaced_attachment_id() != 0;
-  return is_displaced ? record.displaced_attachment_id() : get_writer_id(record.attachment());
+  if (!record.is_forced()) return get_writer_id(record.attachment());
+  // Writes of an unknown attachment count as the claimant's, even if that is internal.
+  return record.displaced_attachment_id() != 0 ? record.displaced_attachment_id()
+                                               : record.attachment().id();
 }
 
 void close_epoch(proto::VolumeRecord& record, uint64_t epoch, Sequence end) {

@@ -76,6 +76,31 @@ TEST_F(RecordChangesTest, ReleaseWithoutAWriteKeepsTheLastWriter) {
   EXPECT_EQ(Sequence(written_record.last_write_sequence()), release.sequence + 1);
 }
 
+TEST_F(RecordChangesTest, CopiesOfAnInternalAttachmentAreNoWrites) {
+  record_detach(record, release.sequence, /*needs_repair=*/false);
+  proto::Attachment internal = make_attachment(3);
+  internal.set_is_internal(true);
+  ASSERT_TRUE(claim_epoch(record, internal, ClaimKind::kAttach).ok());
+  proto::VolumeRecord unknown_writes = record;
+  record_takeover(unknown_writes, Sequence(100), {});
+  EXPECT_EQ(unknown_writes.last_write_sequence(), 100);
+  record_takeover(record, release.sequence, release);
+
+  proto::VolumeRecord detached = record;
+  record_detach(detached, Sequence(100), /*needs_repair=*/false);
+  proto::VolumeRecord restarted = record;
+  ASSERT_TRUE(claim_epoch(restarted, internal, ClaimKind::kRecovery).ok());
+  record_takeover(restarted, Sequence(100), {});
+  ASSERT_TRUE(claim_as(4, ClaimKind::kAttach).ok());
+  record_takeover(record, Sequence(100), {});
+  for (const proto::VolumeRecord* changed : {&detached, &restarted, &record}) {
+    EXPECT_EQ(changed->last_writer_id(), 1);
+    EXPECT_EQ(Sequence(changed->last_write_sequence()), release.sequence - 1);
+  }
+  record_detach(record, Sequence(102), /*needs_repair=*/false);
+  EXPECT_EQ(record.last_writer_id(), 4);
+}
+
 TEST_F(RecordChangesTest, TakeoverRecordsTheLastWriter) {
   const auto get_writer_id = [&](uint64_t claimant_id, ClaimKind kind, Sequence end,
                                  const Release& found_release) {
