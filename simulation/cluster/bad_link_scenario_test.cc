@@ -1,4 +1,6 @@
 // Partial partitions and packet loss.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -67,6 +69,15 @@ TEST_P(BadLinkScenarioTest, MigrationDoesNotCountAMemberWhoseDeviceHangs) {
   expect_refusal(Command::kMigrate);
   first_peer->get_device().get_disk().set_hung(false);
   expect_success_after_healing(Command::kMigrate);
+}
+
+// Known issue G100: a new member needs a quorum of witnesses, which only the owner asks.
+TEST_P(BadLinkScenarioTest, OwnerThatLosesItsLinksToThreeMembersContinues) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
+  partition_hosts({owner}, {first_peer, spare, second_spare});
+  const bool has_written = run_request(*owner, RequestKind::kWrite, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_written) << "G100", "G100");
+  check_recovery_after_healing();
 }
 
 TEST_P(BadLinkScenarioTest, PreparedSwitchoverDoesNotWaitForAProbe) {

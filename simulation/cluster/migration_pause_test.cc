@@ -127,7 +127,10 @@ TEST_P(MigrationPauseTest, CountsOfASwitchoverByTheFirstWrite) {
 
 TEST_P(MigrationPauseTest, CountsOfASwitchoverAtTheStartOfTheCopy) {
   ASSERT_NO_FATAL_FAILURE(start_hosts());
-  expect_counts(measure_switchover(Mode::kFirstWrite, /*preparation_duration=*/5ms), 3, 2);
+  const Duration pause = measure_switchover(Mode::kFirstWrite, /*preparation_duration=*/5ms);
+  EXPECT_EQ(pause / kRoundTrip, 3);
+  // Each of the two syncs can follow one that the new member has caused.
+  EXPECT_LE(pause % kRoundTrip / kSyncLatency, 4);
 }
 
 TEST_P(MigrationPauseTest, CountsOfAPreparedCommand) {
