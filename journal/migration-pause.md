@@ -202,7 +202,7 @@ On 21 separate machines, 35 of 144 pauses exceeded 50 ms, the longest with 451 m
 
 | From the source's last reply to the first write | Round trips | Syncs | ms |
 |---|---|---|---|
-| First write; the same at the start of the copy | 3 | 2 | 9.7 |
+| First write. At the start of the copy, 3 of 24 seeds wait for one more sync | 3 | 2 | 9.7 |
 | The same, if that write is smaller than a block | 4 | 3 | 13.3 |
 | Prepared `migrate` | 5 | 2 | 15.7 |
 | Unprepared | 9 | 3 | 27.9 |
@@ -242,3 +242,43 @@ My first measurement, 41 ms on an idle cluster, was wrong: the test had raised t
 | No probe in an unprepared migration | Rejected. It saves one round trip beyond the handshakes, and lets a volume move to a host that cannot serve it. |
 
 What remains is three commits and one round trip, so a pause exceeds 50 ms once an ordinary write takes more than 15 ms.
+
+A domain with several volumes first [rewrites a block of each](one-writing-instance.md), which is a write smaller than a block. By the first table that makes 5 round trips and 4 syncs, and one more
+round trip if the block is remote. One round trip and one sync of these obtain the read lease. The destination could inherit the source's lease from the time of its
+request, or a merge could read without one, since only its commit shows the result. Either changes a safety rule for 3.3 ms, so I built neither.
+
+### With the real programs
+
+Seven hosts and the placement service in their own network namespaces, with 3 ms between all of them through a router process. Stores on tmpfs, 8 cores of a shared machine, three other active
+volumes. One run of seven migrations each, from the guest's stop; p50 / maximum in ms. A command's row includes the program's start, but not the round trip to the placement service.
+
+| Switchover and load | Before | After |
+|---|---|---|
+| First write, 1,000 writes/s; with vhost-user | 15 / 15; 16 / 16 | 15 / 18; 15 / 16 |
+| Prepared `migrate` | 26 / 29 | 25 / 26 |
+| Unprepared; with vhost-user | 36 / 38; 35 / 39 | 31 / 34; 34 / 37 |
+| First write, 256 writes of 4 KiB in flight, during the copy | 18 / 21 | 19 / 21 |
+| The same with 16 KiB and vhost-user | 31 / 40 | 24 / 36 |
+| Unprepared, 256 writes of 4 KiB in flight | 37 / 46 | 39 / 46 |
+
+So with fast devices no pause exceeded 50 ms before either, and the differences are within the noise. The slow devices of the simulation were not repeated here.
+With 256 writes of 128 KiB the pause was 154 / 336 ms. That queue is 96 MiB for the router to carry; I did not separate its share.
+
+48 VMs that switch over by their first write at once took 23 to 27 / 36 ms on 16 cores, and 36 to 39 / 59 on 8. The destination's thread is then busy, with no dominant function.
+A handover sends each member about three heartbeats, so I tried one ("owner: send one round of heartbeats after a handover, not three"). In alternating runs the p50 was
+23 and 26 against 23 and 27 ms on 16 cores, and 38 to 40 against 36 to 39 on 8. That is no gain, so it is reverted.
+
+## An I/O limit on an NBD disk (P1, P27)
+
+This stays open. NBD does not show a guest's stop, and with an iothread QEMU drains the guest's 256 requests before libvirt learns of it. Until the last 16, a running and a
+stopped guest send the same bytes. So a rule that sees only those must admit 256 requests in every 50 ms. The figures are calculated, for 100 IOPS.
+
+| Option | Outcome |
+|---|---|
+| Bound the work that is admitted but unanswered | No effect. The queue is in QEMU, which sends 16 requests at a time. |
+| Expedite while prepared, up to [A14's bound](bugs/A14-ring-stops-lift-the-limit.md), and repay | A guest at its limit spends the 4,096 requests at once, and then stalls for 41 s. A pause in that time is longer than today's 2.6 s. |
+| A credit of 4,096 requests for each preparation, never repaid | Helps a guest that exceeds its limit only in bursts, and would pass both expected failures. A guest that stays at its limit gains nothing, and the limit no longer holds during a preparation (P28). |
+| No limit while libvirt migrates, and the debt travels with the handover | The pause is short. But a minute at 20,000 writes/s is a debt of 3.3 hours; a capped debt is A14 again, for as long as the guest prolongs its migration. |
+| Expedite once replies bring no new requests | Covers only the last 16 of 256. |
+| The domain's monitor watches the vCPU threads | The only signal that precedes the drain. It should be exact under KVM, where a stopped vCPU leaves the kernel's run loop and an idle one does not. It needs KVM to test, so it was not built. |
+| QEMU enforces the limit, with `<iotune>` | Measured with the tester's script: the guest's heartbeat stopped for 0.39 to 0.58 s on a loaded machine. The tester had 2.6 to 2.9 s with remora's limit, and 0.25 to 0.4 without any. The manual names it; it is no fix. |
