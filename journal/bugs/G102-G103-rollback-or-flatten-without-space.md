@@ -20,4 +20,4 @@
 
 - The space is not reserved, so concurrent flattens or a growing guest can still fill a store.
 - A clone with more than four ancestors starts its flatten unchecked.
-- A rollback that only replaces blocks is refused if the stores are full and [stay so](G158-G159-rollback-refused-although-it-fits.md).
+- A rollback that only replaces blocks is refused if the stores are full and [stay so](G160-G161-remaining-refusals-of-a-rollback.md).

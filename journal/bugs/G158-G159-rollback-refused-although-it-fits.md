@@ -10,7 +10,6 @@ An independent model tester **found** both in the [admission check](G102-G103-ro
 Counting alone is not enough: a rollback has 128 requests in flight, so writes that wait for space would keep it from the discards that free it.
 Discarding first in every rollback would need no field in the request, but doubles the records of the common case.
 
-**Open:** a rollback whose result leaves the stores above the limit for copies is still refused, although its allowance might cover the writes.
-A host of 0.5.0 does not discard first. A command of 0.5.0 cannot count, so it gets the refusal of the first bound.
+**Open:** [G160 and G161](G160-G161-remaining-refusals-of-a-rollback.md). A host of 0.5.0 does not discard first.
 
 **Tests:** `test_rollback_on_full_stores_frees_space_before_it_writes`, `test_rollback_and_flatten_need_no_domain_that_has_no_store`.

@@ -210,3 +210,15 @@ def test_hypervisor_restore_needs_no_space_for_the_content_that_it_discards(clus
     hypervisor = Cluster(cluster.directory / "clients" / "hypervisor")
     with expect_bug("G104", CommandError):
         hypervisor.run(f"volume restore db {tmp_path}/db.qcow2 --host host0 --overwrite")
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_rollback_that_only_replaces_blocks_runs_beside_a_volume_that_fills_the_stores(cluster):
+    guest = create_filled_guest(cluster, MIB)
+    cluster.run("snapshot create db@s")
+    guest.write()
+    guest.volume.run("detach")
+    write_until_stalled(Guest(Volume(cluster, "other", 256 * MIB)))
+    wait_for_live_bytes(cluster, 205 * MIB)
+    with expect_bug("G160", CommandError):
+        cluster.run("volume rollback db@s")
