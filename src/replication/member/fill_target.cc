@@ -24,6 +24,8 @@ constexpr Duration kHotChunksLifetime = 2s;
 constexpr Duration kSliceTimeout = 60s;
 // A slice moves to another source if its own has answered no slice of this fill for this long.
 constexpr Duration kMinSilenceTimeout = 5s;
+constexpr Duration kMinSlowSliceDuration = 50ms;
+constexpr int kSlowSourceFactor = 4;
 constexpr Duration kNoSpaceRetryDelay = 10s;
 // A pass costs one slice for each block and source that has no intact copy.
 constexpr Duration kDamageRetryDelay = 3s;
@@ -156,8 +158,7 @@ void FillTarget::start_pass(uint64_t slice_bytes) {
 
 // The preferred source with the fewest passes, so that each serves in proportion to its speed.
 uint64_t FillTarget::choose_source_index() {
-  const uint64_t source_count =
-      std::clamp<uint64_t>(order_.preferred_source_count(), 1, order_.sources_size());
+  const uint64_t source_count = count_preferred_sources();
   const auto count_passes = [this](uint64_t index) {
     return std::ranges::count(passes_, order_.sources(static_cast<int>(index)).replica_id(),
                               [](const Pass& pass) { return pass.source.replica_id(); });
@@ -167,6 +168,30 @@ uint64_t FillTarget::choose_source_index() {
     if (count_passes(index) < count_passes(best_index)) best_index = index;
   }
   return best_index;
+}
+
+int FillTarget::count_preferred_sources() const {
+  return std::min<int64_t>(std::max(order_.preferred_source_count(), 1U), order_.sources_size());
+}
+
+// Otherwise a copy would last as long as its slowest source needs for a whole chunk.
+void FillTarget::leave_source_if_slow(Pass& pass) {
+  const auto own = slice_durations_.find(pass.source.replica_id());
+  if (pass.attempt_count != 1 || pass.has_left_slow_source || own == slice_durations_.end() ||
+      own->second < kMinSlowSliceDuration) {
+    return;
+  }
+  Duration max_duration = own->second / kSlowSourceFactor;
+  for (int index = 0; index < count_preferred_sources(); ++index) {
+    const auto other = slice_durations_.find(order_.sources(index).replica_id());
+    if (other == slice_durations_.end() || other->second >= max_duration) continue;
+    max_duration = other->second;
+    pass.source = order_.sources(index);
+    pass.first_source_index = index;
+    pass.has_left_slow_source = true;
+    // It adds only what both sources cover, so each still gets an attempt of its own.
+    pass.attempt_count = 0;
+  }
 }
 
 void FillTarget::start_attempt(PassIterator pass) {
@@ -253,6 +278,7 @@ void FillTarget::handle_reply(PassIterator pass, Instant request_time, absl::Sta
     status = absl::InternalError("the reply is not a valid FillResponse");
   if (status.ok()) {
     const Instant now = host_.loop.get_time();
+    if (!reply.data.empty()) slice_durations_[pass->source.replica_id()] = now - request_time;
     for (Pass& other : passes_) {
       if (other.source.replica_id() == pass->source.replica_id()) other.silence_start_time = now;
     }
@@ -353,7 +379,10 @@ void FillTarget::advance_pass(PassIterator pass, BlockIndex end_block) {
     pass->next_block = end_block;
   }
   pass->slice_retry_count = kMaxSliceRetryCount;
-  if (pass->next_block < get_first_block(pass->claim.chunks.get_end())) return acquire_slice(pass);
+  if (pass->next_block < get_first_block(pass->claim.chunks.get_end())) {
+    leave_source_if_slow(*pass);
+    return acquire_slice(pass);
+  }
   // Coverage without the damage mark would count as a copy of the block.
   if (std::exchange(pass->needs_checkpoint, false)) {
     return store_.write_checkpoint(lifetime_.guard([=, this](const absl::Status& status) {

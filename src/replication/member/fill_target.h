@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 
 #include "proto/peer.pb.h"
@@ -57,6 +58,7 @@ class FillTarget {
     uint64_t data_chunk_count = 0;
     std::optional<BlockRun> unreadable_block;  // At the source, in the current slice.
     bool is_repair_only = false;
+    bool has_left_slow_source = false;
     bool needs_checkpoint = false;
   };
   using PassIterator = std::list<Pass>::iterator;
@@ -69,6 +71,8 @@ class FillTarget {
   void schedule_pass();
   void start_pass(uint64_t slice_bytes);
   uint64_t choose_source_index();
+  int count_preferred_sources() const;
+  void leave_source_if_slow(Pass& pass);
   void start_attempt(PassIterator pass);
   // Returns false for an attempt's first slice, and if no retry remains.
   bool retry_slice(PassIterator pass);
@@ -95,6 +99,7 @@ class FillTarget {
   Instant last_retry_time_ = Instant::min();
   Instant damage_retry_time_ = Instant::min();
   std::list<Pass> passes_;
+  std::map<uint64_t, Duration> slice_durations_;  // Of each source's last one with data, by its id.
   bool is_pass_scheduled_ = false;
   uint64_t started_pass_count_ = 0;
   FillTotals totals_;

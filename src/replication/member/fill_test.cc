@@ -122,6 +122,18 @@ TEST_P(FillTest, CopyOfZeroedRangesCountsAsProgress) {
   EXPECT_GT(fill->get_totals().zero_run_bytes, 0);
 }
 
+TEST_P(FillTest, SlowSourceDoesNotServeWholeChunks) {
+  constexpr uint64_t kChunkCount = 4;
+  for (uint64_t block = 0; block < kChunkCount * kBlocksPerChunk; block += kMaxTransferBlocks)
+    write_to_sources(BlockIndex(block), kMaxTransferBlocks);
+  source_delays[1] = 1s;
+  run_fill();
+  const uint64_t slow_count = std::ranges::count_if(requests, [](const auto& request) {
+    return request.source().replica_id() == 2 && request.first_block() % kBlocksPerChunk != 0;
+  });
+  EXPECT_EQ(slow_count, 0);
+}
+
 TEST_P(FillTest, MissedReadsGoFirstAndThenHotChunks) {
   for (const uint64_t chunk : {10, 20, 30, 40}) {
     write_to_sources(get_first_block(ChunkIndex(chunk)), kMaxTransferBlocks);
