@@ -15,8 +15,9 @@ constexpr double kGuaranteedBytesPerSecond = 96 * kMiB;
 constexpr uint64_t kDatabasePageBytes = 16 * kKiB;
 constexpr Duration kMaxGuaranteeLatency = 20ms;
 constexpr int kProbeSampleCount = 6;
-// Limits the probes' share of the rounds on a slow device.
-constexpr uint64_t kMinRoundCountBetweenProbes = 32;
+// A probe suspends the guarantee, so a burst must not start one. This also limits the probes' share
+// of the rounds on a slow device.
+constexpr uint64_t kMinFullRoundCount = 32;
 // These replace the guarantee before a pause: 256 pages then drain in 10 ms, or in one round.
 // See journal/migration-pause.md.
 constexpr double kPauseBytesPerSecond = 400 * kMiB;
@@ -54,15 +55,22 @@ void DelayWindow::finish_round(const Round& round) {
   // Most requests that completed in this round started in the previous one.
   const uint64_t peak_bytes =
       std::max(round.peak_bytes, std::exchange(previous_peak_bytes_, round.peak_bytes));
+  if (base_latency_ == Duration::zero()) base_latency_ = latency;
   if (peak_bytes < kMinBytes) {
     // Outside a probe, the window may be at its minimum because of another volume's queue.
     const int smoothing_divisor =
         round.has_refused_request && missing_sample_count_ == 0 ? 128 : 16;
-    if (base_latency_ == Duration::zero()) base_latency_ = latency;
+    if (!std::exchange(has_base_sample_, true)) {
+      base_latency_ = latency;
+      window_bytes_ = std::min(window_bytes_, kIdleBytes);
+    }
     base_latency_ += (std::min(latency, 2 * base_latency_) - base_latency_) / smoothing_divisor;
     missing_sample_count_ = std::max(missing_sample_count_ - 1, 0);
   }
-  schedule_probe(round);
+  const uint64_t guaranteed_bytes = get_guaranteed_bytes(latency);
+  // With a first round that was slow, the window would never be full.
+  schedule_probe(round.has_refused_request ||
+                 (!has_base_sample_ && round.peak_bytes > guaranteed_bytes));
   if (missing_sample_count_ > 0) return;
 
   // Each round moves a quarter of the way, so one stall of a device barely shrinks the window.
@@ -71,19 +79,17 @@ void DelayWindow::finish_round(const Round& round) {
     const double factor = std::clamp(latency_factor_ * base_latency_ / latency, 0.5, 1.5);
     target_bytes = static_cast<uint64_t>(factor * static_cast<double>(window_bytes_));
   }
-  const uint64_t guaranteed_bytes = get_guaranteed_bytes(latency);
   window_bytes_ = std::clamp((3 * window_bytes_ + std::max(target_bytes, guaranteed_bytes)) / 4,
                              kMinBytes, kMaxBytes);
 }
 
-void DelayWindow::schedule_probe(const Round& round) {
-  ++round_count_;
+void DelayWindow::schedule_probe(bool is_round_full) {
+  full_round_count_ = is_round_full ? full_round_count_ + 1 : 0;
   const int64_t interval_index = loop_.get_wall_time().time_since_epoch() / kProbeInterval;
-  const bool is_due = std::exchange(probe_interval_index_, interval_index) != interval_index &&
-                      round_count_ >= kMinRoundCountBetweenProbes && !is_pause_expected_;
-  if (round.has_refused_request && (is_due || base_latency_ == Duration::zero())) {
+  if (std::exchange(probe_interval_index_, interval_index) != interval_index &&
+      full_round_count_ >= kMinFullRoundCount && !is_pause_expected_) {
     missing_sample_count_ = kProbeSampleCount;
-    round_count_ = 0;
+    full_round_count_ = 0;
   }
 }
 

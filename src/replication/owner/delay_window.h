@@ -40,16 +40,18 @@ class DelayWindow {
 
   uint64_t get_guaranteed_bytes(Duration latency) const;
   void finish_round(const Round& round);
-  void schedule_probe(const Round& round);
+  void schedule_probe(bool is_round_full);
 
   EventLoop& loop_;
   const double latency_factor_;
   uint64_t window_bytes_ = kIdleBytes;
-  Duration base_latency_{};  // Zero until it is measured.
+  // That of the first round, until a round with less than kMinBytes in flight has ended.
+  Duration base_latency_{};
+  bool has_base_sample_ = false;
   uint64_t mean_request_bytes_ = 0;
   Round round_;
   uint64_t previous_peak_bytes_ = 0;
-  uint64_t round_count_ = 0;      // Since the last probe.
+  uint64_t full_round_count_ = 0;  // Consecutive ones, since the last probe.
   int missing_sample_count_ = 0;  // Of the running probe.
   int64_t probe_interval_index_ = 0;
   bool is_pause_expected_ = false;

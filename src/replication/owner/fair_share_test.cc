@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "simulation/io/process.h"
 
 namespace remora {
@@ -17,6 +19,7 @@ struct Bottleneck {
   Instant idle_time;
   Duration service_time = kServiceTime;
   uint64_t request_bytes = kBlockBytes;
+  uint64_t max_volume_bytes = UINT64_MAX;  // In flight.
 };
 
 // Always has a read waiting.
@@ -33,7 +36,7 @@ class SaturatingVolume {
  private:
   void start_requests() {
     share_.record_sharing();
-    for (; share_.admit_request(Direction::kRead, bytes_in_flight_);
+    for (; bytes_in_flight_ < bottleneck_.max_volume_bytes && share_.admit_request(Direction::kRead, bytes_in_flight_);
          bytes_in_flight_ += bottleneck_.request_bytes) {
       share_.record_start(Direction::kRead, bytes_in_flight_, bottleneck_.request_bytes);
       const Instant start_time = loop_.get_time();
@@ -52,6 +55,50 @@ class SaturatingVolume {
   EventLoop& loop_;
   Bottleneck& bottleneck_;
   FairShare share_;
+  uint64_t bytes_in_flight_ = 0;
+};
+
+// Writes 4 KiB 20,000 times a second, whatever its latency.
+class DatabaseVolume {
+ public:
+  DatabaseVolume(EventLoop& loop, Duration latency) : latency(latency), loop_(loop), share_(loop) {
+    schedule_arrival();
+  }
+
+  Duration latency;
+  Duration max_wait{};  // For admission.
+
+ private:
+  void schedule_arrival() {
+    const Duration interval(static_cast<int64_t>(intervals_ns_(random_)));
+    loop_.start_timer(loop_.get_time() + interval, [this] {
+      arrival_times_.push_back(loop_.get_time());
+      start_requests();
+      schedule_arrival();
+    });
+  }
+
+  void start_requests() {
+    share_.record_sharing();
+    const Instant now = loop_.get_time();
+    while (!arrival_times_.empty() && share_.admit_request(Direction::kWrite, bytes_in_flight_)) {
+      max_wait = std::max(max_wait, now - arrival_times_.front());
+      arrival_times_.pop_front();
+      share_.record_start(Direction::kWrite, bytes_in_flight_, kBlockBytes);
+      bytes_in_flight_ += kBlockBytes;
+      loop_.start_timer(now + latency, [this, now] {
+        bytes_in_flight_ -= kBlockBytes;
+        share_.record_completion(Direction::kWrite, now, loop_.get_time());
+        start_requests();
+      });
+    }
+  }
+
+  EventLoop& loop_;
+  FairShare share_;
+  std::mt19937 random_{1};
+  std::exponential_distribution<double> intervals_ns_{1.0 / 50'000};
+  std::deque<Instant> arrival_times_;
   uint64_t bytes_in_flight_ = 0;
 };
 
@@ -98,6 +145,30 @@ TEST_F(FairShareTest, KeepsADatabaseRateWhileOthersDelayIt) {
   volume.completion_count = 0;
   scheduler.run_for(1s);
   EXPECT_GT(volume.completion_count, 20'000);
+}
+
+TEST_F(FairShareTest, DelaysADatabaseByLessThanItsLatency) {
+  constexpr Duration kLatency = 3ms;
+  // A new owner, and one whose member is replaced by a distant one.
+  for (const Duration first_latency : {kLatency, Duration(300us)}) {
+    DatabaseVolume volume(process, first_latency);
+    scheduler.run_for(1s);
+    volume.latency = kLatency;
+    scheduler.run_for(10s);
+    EXPECT_LT(volume.max_wait / 1us, kLatency / 1us) << "first_latency_us=" << first_latency / 1us;
+    process.crash();
+    process.restart();
+  }
+}
+
+TEST_F(FairShareTest, KeepsTheQueueShortAfterASlowFirstRequest) {
+  Bottleneck bottleneck{.latency = 600us, .idle_time = process.get_time() + 50ms, .max_volume_bytes = kMiB};
+  SaturatingVolume volume(process, bottleneck);
+  scheduler.run_for(1s);
+  volume.completion_count = 0;
+  volume.total_latency = {};
+  scheduler.run_for(1s);
+  EXPECT_LT(volume.total_latency / volume.completion_count / 1us, 2 * bottleneck.latency / 1us);
 }
 
 TEST_F(FairShareTest, KeepsTheQueueShortAtABottleneckBelowTheGuaranteedRate) {
