@@ -12,6 +12,7 @@ namespace remora {
 // A round ends when a request that started in it completes. A volume that always fills its window
 // has no round that shows the base latency, so it periodically shrinks the window for a few rounds,
 // as in BBR. All volumes do so at the same wall time, lest one count another's queue as its base.
+// See journal/delay-window.md.
 class DelayWindow {
  public:
   static constexpr uint64_t kMinBytes = 64 * kKiB;
@@ -40,7 +41,8 @@ class DelayWindow {
 
   uint64_t get_guaranteed_bytes(Duration latency) const;
   void finish_round(const Round& round);
-  void schedule_probe(bool is_round_full);
+  void record_base_sample(Duration latency, bool has_refused_request);
+  void schedule_probe(bool is_round_full, Duration latency);
 
   EventLoop& loop_;
   const double latency_factor_;
@@ -48,12 +50,13 @@ class DelayWindow {
   // That of the first round, until a round with less than kMinBytes in flight has ended.
   Duration base_latency_{};
   bool has_base_sample_ = false;
+  Duration min_window_latency_{};  // Of the last few such rounds.
   uint64_t mean_request_bytes_ = 0;
   Round round_;
   uint64_t previous_peak_bytes_ = 0;
-  uint64_t full_round_count_ = 0;  // Consecutive ones, since the last probe.
+  int64_t full_round_count_ = 0;  // Consecutive ones, since the last probe.
   int missing_sample_count_ = 0;  // Of the running probe.
-  int64_t probe_interval_index_ = 0;
+  WallTime round_end_time_;       // Of the previous round.
   bool is_pause_expected_ = false;
 };
 

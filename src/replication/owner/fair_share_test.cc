@@ -36,7 +36,8 @@ class SaturatingVolume {
  private:
   void start_requests() {
     share_.record_sharing();
-    for (; bytes_in_flight_ < bottleneck_.max_volume_bytes && share_.admit_request(Direction::kRead, bytes_in_flight_);
+    for (; bytes_in_flight_ < bottleneck_.max_volume_bytes &&
+           share_.admit_request(Direction::kRead, bytes_in_flight_);
          bytes_in_flight_ += bottleneck_.request_bytes) {
       share_.record_start(Direction::kRead, bytes_in_flight_, bottleneck_.request_bytes);
       const Instant start_time = loop_.get_time();
@@ -161,8 +162,22 @@ TEST_F(FairShareTest, DelaysADatabaseByLessThanItsLatency) {
   }
 }
 
+TEST_F(FairShareTest, KeepsADatabaseRateAtAHighLatencyThatItDoesNotCause) {
+  Bottleneck bottleneck{.latency = 2ms};
+  SaturatingVolume volume(process, bottleneck);
+  scheduler.run_for(2s);
+  for (const Duration latency : {30ms, 60ms}) {
+    bottleneck.latency = latency;
+    scheduler.run_for(50 * latency);
+    volume.completion_count = 0;
+    scheduler.run_for(100 * latency);
+    EXPECT_GT(volume.completion_count / 100, 256) << "latency_ms=" << latency / 1ms;
+  }
+}
+
 TEST_F(FairShareTest, KeepsTheQueueShortAfterASlowFirstRequest) {
-  Bottleneck bottleneck{.latency = 600us, .idle_time = process.get_time() + 50ms, .max_volume_bytes = kMiB};
+  Bottleneck bottleneck{
+      .latency = 600us, .idle_time = process.get_time() + 50ms, .max_volume_bytes = kMiB};
   SaturatingVolume volume(process, bottleneck);
   scheduler.run_for(1s);
   volume.completion_count = 0;
@@ -184,6 +199,19 @@ TEST_F(FairShareTest, KeepsTheQueueShortAtABottleneckBelowTheGuaranteedRate) {
     process.crash();
     process.restart();
   }
+}
+
+TEST_F(FairShareTest, ProbesTogetherAtASlowBottleneck) {
+  Bottleneck bottleneck{
+      .service_time = 2ms, .request_bytes = 128 * kKiB, .max_volume_bytes = 4 * kMiB};
+  std::deque<SaturatingVolume> volumes;
+  for (int index = 0; index < 8; ++index) {
+    volumes.emplace_back(process, bottleneck);
+    scheduler.run_for(170ms);
+  }
+  scheduler.run_for(60s);
+  for (const SaturatingVolume& volume : volumes)
+    EXPECT_LT(volume.total_latency / volume.completion_count / 1ms, 100);
 }
 
 class DelayWindowTest : public FairShareTest,
