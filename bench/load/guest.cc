@@ -1,5 +1,4 @@
 #include "bench/load/guest.h"
-#include "base/trace.h"
 
 #include <fmt/core.h>
 
@@ -198,9 +197,6 @@ void Guest::record_success(const Request& request, Clock::time_point now) {
   OperationStatistics& statistics =
       *statistics_.*kOperationStatistics[static_cast<size_t>(request.operation)];
   statistics.latency.record(now - request.intended_time);
-  char name[16];
-  thread_local const bool kIsTraced = (pthread_getname_np(pthread_self(), name, 16), std::string(name) == "guest-polling") && (trace::start_thread("guest"), true);
-  if (kIsTraced) trace::record_event(trace::kGuest, static_cast<int>(request.operation == Operation::kRead ? 0 : 1), (now - request.intended_time).count());
   statistics.total_bytes += length_bytes;
   if (request.intended_time > switchover_end_time_ || is_paused_) {
     statistics_->max_latency = std::max(statistics_->max_latency, now - request.intended_time);

@@ -109,9 +109,6 @@ class RigDrain:
             snapshots[step] = take_snapshot(guest_pids, host_pids)
             self._print_progress(f"step `{step}`")
         report = generator.run_until_report()
-        if trace_directory := os.environ.get("REMORA_TRACE"):
-            Path(trace_directory, "marks").write_text(repr(
-                ({step: snapshot.time_s for step, snapshot in snapshots.items()}, host_pids)))
         checks += check_timed_steps(snapshots, report["result"]["destination"])
         thread_rates = compute_role_thread_rates(snapshots, report["result"]["destination"])
         thread_table = format_thread_table(thread_rates)

@@ -1,5 +1,4 @@
 #include "disk/ring_disk.h"
-#include "base/trace.h"
 
 #include <fcntl.h>
 #include <linux/fs.h>
@@ -25,7 +24,6 @@
 namespace remora {
 namespace {
 
-thread_local int pending_write_count = 0;
 constexpr Duration kSubmitRetryDelay = 1ms;
 constexpr uint64_t kAllocationSliceBytes = kMiB;
 
@@ -192,11 +190,8 @@ void RingDisk::dispatch_requests() {
   }
   for (const uint32_t slot_index : queued_slot_indexes_) {
     const OperationType type = slots_[slot_index].type;
-    trace::record_event(trace::kSubmit, static_cast<int>(type) + (may_block_reactor(type, now) ? 8 : 0), slots_[slot_index].size_bytes, reinterpret_cast<uintptr_t>(&slots_[slot_index]));
     may_block_reactor(type, now) ? offload_request(slot_index) : prepare_request(slot_index);
     get_progress(type).record_submission(now);
-    if (type == OperationType::kSyncedWrite && ++pending_write_count > 0 && trace::has_switch(16))
-      trace::spin_end_ns = (now + 100us).time_since_epoch().count();
   }
   queued_slot_indexes_.clear();
   submit_requests();
@@ -315,9 +310,7 @@ void RingDisk::handle_events(uint32_t /*events*/) {
 }
 
 void RingDisk::handle_completion(uint32_t slot_index, int result, Instant now) {
-  trace::record_event(trace::kComplete, 0, 0, reinterpret_cast<uintptr_t>(&slots_[slot_index]));
   get_progress(slots_[slot_index].type).record_completion(now);
-  if (slots_[slot_index].type == OperationType::kSyncedWrite && --pending_write_count == 0) trace::spin_end_ns = 0;
   handle_result(slot_index, result);
 }
 
@@ -339,7 +332,7 @@ void RingDisk::handle_result(uint32_t slot_index, int result) {
   // Nothing in a deleted file is durable.
   const bool is_sync =
       operation.type == OperationType::kSyncedWrite || operation.type == OperationType::kSync;
-  if (result >= 0 && is_sync && !is_block_device_ && !trace::has_switch(1024) && is_file_deleted(file_.get())) result = -ENOENT;
+  if (result >= 0 && is_sync && !is_block_device_ && is_file_deleted(file_.get())) result = -ENOENT;
   const IoError error = result < 0 ? report_failure(operation, -result) : IoError::kNone;
   Operation finished = std::move(operation);
   free_slot_indexes_.push_back(slot_index);

@@ -1,5 +1,4 @@
 #include "network/socket_stream.h"
-#include "base/trace.h"
 
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
@@ -252,7 +251,7 @@ void SocketStream::flush_output(IoLoop::FlushPhase phase) {
   output_state_ = OutputState::kIdle;
   if (output_.is_worker_running()) {
     output_.pass_queue_to_worker();
-  } else if (get_queued_bytes() > (trace::has_switch(1) ? 6 * kKiB : kMaxInlineOutputBytes) && decrypter_ && reactor_->has_workers()) {
+  } else if (get_queued_bytes() > kMaxInlineOutputBytes && decrypter_ && reactor_->has_workers()) {
     output_.start_worker(*reactor_, socket_.get(), lifetime_.guard([this] {
       finish_background_send();
       continue_output();

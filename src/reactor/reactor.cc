@@ -1,5 +1,4 @@
 #include "reactor/reactor.h"
-#include "base/trace.h"
 
 #include <sched.h>
 #include <sys/eventfd.h>
@@ -109,8 +108,6 @@ void Reactor::post_entry(QueuedCallback entry, Reactor* caller) {
   posted_.push_back(std::move(entry));
   has_posted_callbacks_ = true;
   if (!wakeup_->may_sleep()) return;
-  if (trace::has_switch(2)) return wakeup_->wake_up_if_sleeping();
-  if (trace::has_switch(128)) caller = nullptr;
   auto wake_up = [wakeup = wakeup_] { wakeup->wake_up_if_sleeping(); };
   lock.unlock();
   caller == nullptr ? wake_up()
@@ -175,8 +172,7 @@ void Reactor::run_on_worker(Callback<void()> task, Callback<void()> done) {
 
 void Reactor::run_iteration() {
   ++iteration_count_;
-  const bool may_sleep = prepare_wait() && get_time().time_since_epoch().count() >= trace::spin_end_ns &&
-                         !trace::has_switch(32);
+  const bool may_sleep = prepare_wait();
   if (!pollers_.empty()) stall_detector_.skip_to(get_time());
   has_polled_event_ = run_pollers(/*is_before_sleep=*/may_sleep);
   dispatch_events(may_sleep && !has_polled_event_ && !has_queued_callbacks());
@@ -272,7 +268,6 @@ void Reactor::dispatch_events(bool may_sleep) {
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
   const Instant now = get_time();
   stall_detector_.skip_to(now);
-  if (now - 3us > sleep_time) trace::record_event(trace::kSleep, 0, (now - sleep_time).count());
   if (now - kMinSleepDuration > sleep_time) stall_detector_.record_sleep();
   if (!ready_events_.empty() || has_polled_event_) polling_policy_.record_event(now);
   for (const epoll_event& event : ready_events_) {

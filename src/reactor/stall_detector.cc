@@ -1,5 +1,4 @@
 #include "reactor/stall_detector.h"
-#include "base/trace.h"
 
 #include <cxxabi.h>
 #include <spdlog/spdlog.h>
@@ -51,7 +50,6 @@ StallDetector::StallDetector(EventLoop& loop, const std::string& thread_name, Du
 
 void StallDetector::start_run() {
   if (!thread_name_.empty()) register_loop_thread(thread_name_);
-  trace::start_thread(thread_name_);
   skip_to(loop_.get_time());
   sample_usage();
 }
@@ -60,7 +58,6 @@ void StallDetector::finish_handler(const std::type_info& handler) {
   const Instant now = loop_.get_time();
   const Duration duration = now - std::exchange(handler_start_time_, now);
   iteration_.duration += duration;
-  trace::record_handler(handler.name(), duration.count());
   if (account_ != nullptr) std::exchange(account_, nullptr)->add_duration(duration);
   ++iteration_.handler_count;
   if (duration <= iteration_.longest_duration) return;

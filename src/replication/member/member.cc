@@ -1,5 +1,4 @@
 #include "replication/member/member.h"
-#include "base/trace.h"
 
 #include <spdlog/spdlog.h>
 
@@ -110,9 +109,7 @@ void Member::handle_append(const RequestHeader& header, rpc::Payload payload,
     // A replica's appends become durable in order.
     Replica::Completion done = [](IoError) {};
     if (is_last) {
-      trace::record_event(trace::kReceive, header.replica.store_id.value(), record->header.sequence.value(), header.replica.volume_id.value());
-      done = lifetime_.guard([this, slot, start_time, sequence = record->header.sequence.value()](IoError error) {
-        trace::record_event(trace::kDurable, 0, sequence, get_info().volume_id.value());
+      done = lifetime_.guard([this, slot, start_time](IoError error) {
         context_.copy_rate.record_guest_append(start_time);
         const Instant now = context_.host.loop.get_time();
         context_.write_latency.record_request(start_time, now);

@@ -1,5 +1,4 @@
 #include "replication/owner/write_stream.h"
-#include "base/trace.h"
 
 #include <bit>
 #include <functional>
@@ -32,8 +31,6 @@ constexpr uint64_t kMinHoldingCount = 3;
 // Per member. Timing a frame takes two readings of the clock.
 constexpr Duration kTimingInterval = 10ms;
 
-thread_local double mean_count = 0;
-thread_local int send_count = 0;
 // A record without data costs a store about as much for each of its chunks as a block does.
 uint32_t get_cost_bytes(const RecordHeader& header) {
   return kBlockBytes * (header.kind == RecordKind::kData
@@ -80,16 +77,13 @@ void WriteStream::append(const RecordDescriptor& record, Buffer data) {
   REMORA_CHECK_EQ(record.header.sequence, get_last_sequence() + 1);
   const uint32_t cost_bytes = get_cost_bytes(record.header);
   share_.record_start(FairShare::Direction::kWrite, uncommitted_bytes_, cost_bytes);
-  if (trace::events) trace::record_event(trace::kAppend, 0, record.header.sequence.value(), (*links_.begin())->address.volume_id.value());
   entry_bytes_ += data.size();
   uncommitted_bytes_ += cost_bytes;
   entries_.push_back({record, std::move(data), loop_.get_time()});
   if (!hedge_timer_.is_running()) schedule_hedge_check();
-  ++send_count;
   if (std::exchange(is_send_scheduled_, true)) return;
   loop_.defer(lifetime_.guard([this] {
     is_send_scheduled_ = false;
-    mean_count += (std::exchange(send_count, 0) - mean_count) / 256;
     for (const auto& link : links_) send_records(*link);
   }));
 }
@@ -157,7 +151,6 @@ bool WriteStream::is_receiving(const MemberLink& link) const {
 // That is the slowest remote member of four or more, as during a relocation. Holding keeps it the
 // slowest until another one stalls.
 bool WriteStream::may_hold_frame(const MemberLink& link) const {
-  if (trace::has_switch(512) || (trace::has_switch(2048) && mean_count < 3)) return false;
   if (late_members_ != 0 || get_last_sequence() - commit_point_ < kMinHoldingCount) return false;
   const MemberMask copies = links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
   if (std::popcount(copies) <= kCopyCount) return false;
@@ -176,7 +169,6 @@ bool WriteStream::may_hold_frame(const MemberLink& link) const {
 void WriteStream::send_records(MemberLink& link) {
   if (!is_receiving(link)) return;
   MemberLink::Session& session = link.session;
-  if (session.unanswered_count > 0 && trace::has_switch(link.is_local ? 8 : 4)) return;
   const bool is_skipped = (skipped_members_ & link.bit) != 0;
   if (link.is_spare() || is_skipped || session.next_sequence < first_sequence_) {
     session.next_sequence = std::max(session.next_sequence, commit_point_ + 1);
@@ -248,7 +240,6 @@ void WriteStream::handle_reply(MemberLink& link, Batch batch, const absl::Status
   }
   if (reply->is_shared != 0) share_.record_sharing();
   const Sequence last = batch.first_sequence + (batch.record_count - 1);
-  trace::record_event(trace::kAck, link.address.store_id.value(), last.value(), link.address.volume_id.value());
   REMORA_CHECK_LE(last, get_last_sequence());
   link.session.acknowledged_sequence = std::max(link.session.acknowledged_sequence, last);
   for (Sequence sequence = std::max(batch.first_sequence, commit_point_ + 1); sequence <= last;
@@ -289,7 +280,6 @@ void WriteStream::advance_commit_point() {
     hedge_timer_.cancel();
     are_most_slow_ = false;
   }
-  if (trace::events) trace::record_event(trace::kCommit, 0, commit_point_.value(), (*links_.begin())->address.volume_id.value());
   const Instant now = loop_.get_time();
   commit_time_ = now;
   const Duration latency = std::min(now - *issue_time, kMaxHedgeDelay);

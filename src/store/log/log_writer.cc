@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/trace.h"
 
 namespace remora::store {
 namespace {
@@ -187,7 +186,7 @@ void LogWriter::submit_batches() {
   while (submitted_count_ < std::min(kMaxSubmittedBatches, batches_.size())) {
     if (has_open_batch_ && submitted_count_ + 1 == batches_.size()) {
       // A small batch grows while another is written; see journal/tail-latency.md.
-      const bool is_small = batches_.back().count_data_blocks() < kMinPipelinedBlocks && !trace::has_switch(256);
+      const bool is_small = batches_.back().count_data_blocks() < kMinPipelinedBlocks;
       if ((submitted_count_ > 0 && is_small) || waiters_.empty() ||
           waiters_.back().position <= cursor_.position) {
         return;
@@ -229,7 +228,7 @@ void LogWriter::handle_completed_request(uint64_t position) {
   if (++batch.completed_request_count == batch.count_writes() && batch.needs_sync())
     return device_.sync(make_completion(position));
   if (!batch.is_durable()) return;
-  if (!trace::has_switch(1024)) device_.detect_deleted_map();
+  device_.detect_deleted_map();
   if (device_.is_failed()) return;
   while (!batches_.empty() && batches_.front().is_durable()) {
     batches_.pop_front();
