@@ -28,6 +28,9 @@ constexpr Duration kSilenceTimeout = 20ms;
 constexpr uint64_t kMaxBatchBytes = 64 * kKiB;
 // With fewer uncommitted records, a held frame would rarely be joined by another.
 constexpr uint64_t kMinHoldingCount = 3;
+// With fewer records in a mean iteration, the thread has time for every send, and gains more by
+// committing on the fastest members. See journal/write-path.md.
+constexpr double kMinHoldingBatchSize = 3;
 // Per member. Timing a frame takes two readings of the clock.
 constexpr Duration kTimingInterval = 10ms;
 
@@ -81,9 +84,9 @@ void WriteStream::append(const RecordDescriptor& record, Buffer data) {
   uncommitted_bytes_ += cost_bytes;
   entries_.push_back({record, std::move(data), loop_.get_time()});
   if (!hedge_timer_.is_running()) schedule_hedge_check();
-  if (std::exchange(is_send_scheduled_, true)) return;
+  if (++unsent_count_ > 1) return;
   loop_.defer(lifetime_.guard([this] {
-    is_send_scheduled_ = false;
+    mean_batch_size_ += (std::exchange(unsent_count_, 0) - mean_batch_size_) / 64;
     for (const auto& link : links_) send_records(*link);
   }));
 }
@@ -151,7 +154,10 @@ bool WriteStream::is_receiving(const MemberLink& link) const {
 // That is the slowest remote member of four or more, as during a relocation. Holding keeps it the
 // slowest until another one stalls.
 bool WriteStream::may_hold_frame(const MemberLink& link) const {
-  if (late_members_ != 0 || get_last_sequence() - commit_point_ < kMinHoldingCount) return false;
+  if (late_members_ != 0 || get_last_sequence() - commit_point_ < kMinHoldingCount ||
+      mean_batch_size_ < kMinHoldingBatchSize) {
+    return false;
+  }
   const MemberMask copies = links_.select(std::mem_fn(&MemberLink::is_streaming_copy));
   if (std::popcount(copies) <= kCopyCount) return false;
   const MemberLink* slowest = nullptr;

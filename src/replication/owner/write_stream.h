@@ -131,7 +131,9 @@ class WriteStream {
   Duration mean_commit_latency_ = 1ms;
   Timer hedge_timer_;
 
-  bool is_send_scheduled_ = false;
+  int unsent_count_ = 0;        // The records of this iteration. Unless zero, a send is scheduled.
+  double mean_batch_size_ = 0;  // Of that count.
+
   std::vector<std::byte> batch_body_;  // These two are members only to keep their capacity.
   std::vector<Buffer> batch_data_;
   Lifetime lifetime_;

@@ -152,19 +152,24 @@ TEST_F(WriteStreamTest, CommitsOnThreeFullMembersWithoutTheSpare) {
 TEST_F(WriteStreamTest, HoldsTheFramesOfOneOfFourCopiesForALimitedTime) {
   record.mutable_members(3)->set_role(proto::ROLE_INCOMING);
   start_stream();
-  ASSERT_EQ(append_records(1), 1);
   const auto count_receivers = [&](size_t record_count) {
     return std::ranges::count(members, record_count,
                               [](const auto& member) { return member.get_sequences().size(); });
   };
+  // One large batch is no sign of a saturated thread.
+  ASSERT_EQ(append_records(1), 1);
   append_records(4, rpc::Channel::kMaxHoldDuration - 1us);
-  EXPECT_EQ(count_receivers(5), 3);
-  scheduler.run_for(50ms);
   EXPECT_EQ(count_receivers(5), 4);
+
+  for (int index = 0; index < 200; ++index) append_records(4);
+  append_records(4, rpc::Channel::kMaxHoldDuration - 1us);
+  EXPECT_EQ(count_receivers(809), 3);
+  scheduler.run_for(50ms);
+  EXPECT_EQ(count_receivers(809), 4);
 
   // The held member completes the quorum.
   members[1].set_stalled(true);
-  EXPECT_EQ(append_records(4), 9);
+  EXPECT_EQ(append_records(4), 813);
 }
 
 TEST_F(WriteStreamTest, UsesTheSpareOnlyWhileAMemberIsLate) {
