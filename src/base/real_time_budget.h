@@ -14,7 +14,7 @@ class RealTimeBudget {
 
   static constexpr int kSharePercent = 50;
   // The time in which an empty bucket fills.
-  static constexpr Clock::duration kRefillDuration = std::chrono::milliseconds(10);
+  static constexpr Clock::duration kRefillDuration = std::chrono::milliseconds(20);
 
   // Charges the `processor_time` of a thread that may run on `core_count` cores. Returns false if
   // the bucket is then empty. That thread needs is_full() before it uses the priority again.

@@ -21,7 +21,8 @@ void reset_thread_priority();
 // kMigrationInterval of its CPU time, which bounds that thread's wait.
 class ElevatedPriority {
  public:
-  static constexpr std::chrono::nanoseconds kMigrationInterval = std::chrono::milliseconds(1);
+  // A migration delays requests by up to 100 us. At twice this interval, a guest can fall behind.
+  static constexpr std::chrono::nanoseconds kMigrationInterval = std::chrono::milliseconds(2);
 
   ElevatedPriority();
   ElevatedPriority(const ElevatedPriority&) = delete;

@@ -11,8 +11,8 @@ namespace remora {
 namespace {
 
 constexpr Duration kTickDuration = 10ms;  // The unit of /proc/stat.
-// I/O threads that ran and waited for less in a sample have woken too rarely to judge the load.
-constexpr Duration kMinRunnableTime = 5ms;
+// I/O threads that ran and waited for less in a window have woken too rarely to judge the load.
+constexpr Duration kMinRunnableTime = 40ms;
 
 }  // namespace
 
@@ -41,27 +41,32 @@ IdleCoreMonitor::Totals IdleCoreMonitor::sum_totals(std::string_view statistics,
 }
 
 HostLoad IdleCoreMonitor::sample_load(std::string_view statistics, const LoopThreadUsages& usages) {
-  const Totals previous = std::exchange(totals_, sum_totals(statistics, usages));
-  const Duration core_time = totals_.core_time - previous.core_time;
-  const int64_t idle_percent =
-      core_time > 0s ? 100 * (totals_.idle_time - previous.idle_time) / core_time : 0;
-  const Duration running_time = totals_.io_usage.running_time - previous.io_usage.running_time;
-  const Duration waiting_time = totals_.io_usage.waiting_time - previous.io_usage.waiting_time;
-
-  bool is_sample_low = idle_percent >= (is_load_low_ ? kMinIdlePercent : required_idle_percent_);
-  if (is_load_low_ && running_time + waiting_time >= kMinRunnableTime) {
-    is_sample_low =
-        idle_percent >= kMaxIdlePercent || 100 * waiting_time < kMinWaitPercent * running_time;
-  }
-  contrary_sample_count_ = is_sample_low == is_load_low_ ? 0 : contrary_sample_count_ + 1;
-  if (contrary_sample_count_ == kMinSampleCount) {
-    contrary_sample_count_ = 0;
-    is_load_low_ = is_sample_low;
-    required_idle_percent_ =
-        std::clamp<int64_t>(idle_percent + kIdleIncreasePercent, kMinIdlePercent, kMaxIdlePercent);
+  const Totals last = sum_totals(statistics, usages);
+  const auto compute_idle_percent = [&](const Totals& start) -> int64_t {
+    const Duration core_time = last.core_time - start.core_time;
+    return core_time > 0s ? 100 * (last.idle_time - start.idle_time) / core_time : 0;
+  };
+  const int64_t last_idle_percent = compute_idle_percent(samples_.empty() ? last : samples_.back());
+  samples_.push_back(last);
+  if (samples_.size() > kWindowSampleCount) {
+    const Totals first = samples_.front();
+    samples_.pop_front();
+    const int64_t idle_percent = compute_idle_percent(first);
+    const Duration running_time = last.io_usage.running_time - first.io_usage.running_time;
+    const Duration waiting_time = last.io_usage.waiting_time - first.io_usage.waiting_time;
+    bool is_low = idle_percent >= (is_load_low_ ? kMinIdlePercent : required_idle_percent_);
+    if (is_load_low_ && running_time + waiting_time >= kMinRunnableTime)
+      is_low =
+          idle_percent >= kMaxIdlePercent || 100 * waiting_time < kMinWaitPercent * running_time;
+    if (std::exchange(is_load_low_, is_low) != is_low) {
+      // Only the last sample counts, because the window can start before the load.
+      required_idle_percent_ = std::clamp<int64_t>(last_idle_percent + kIdleIncreasePercent,
+                                                   kMinIdlePercent, kMaxIdlePercent);
+      samples_ = {last};
+    }
   }
   if (is_load_low_) return HostLoad::kLow;
-  return idle_percent < kSaturatedIdlePercent ? HostLoad::kSaturated : HostLoad::kHigh;
+  return last_idle_percent < kSaturatedIdlePercent ? HostLoad::kSaturated : HostLoad::kHigh;
 }
 
 }  // namespace remora

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <string_view>
 
 #include "base/core_set.h"
@@ -13,10 +14,10 @@ namespace remora {
 // Performs no I/O.
 class IdleCoreMonitor {
  public:
-  // Consecutive samples that start or end HostLoad::kLow.
-  static constexpr int kMinSampleCount = 4;
+  // HostLoad::kLow starts and ends by the mean of this many samples.
+  static constexpr size_t kWindowSampleCount = 8;
   // The I/O threads' waiting time, relative to their running time, at which the load is not low.
-  static constexpr int kMinWaitPercent = 10;
+  static constexpr int kMinWaitPercent = 13;
   // The load is low again when the cores' idle share has risen by kIdleIncreasePercent, to within
   // these bounds.
   static constexpr int kMinIdlePercent = 40;
@@ -26,7 +27,7 @@ class IdleCoreMonitor {
 
   explicit IdleCoreMonitor(CoreSet cores) : cores_(std::move(cores)) {}
 
-  // `statistics` is the text of /proc/stat. Judges the time since the previous call.
+  // `statistics` is the text of /proc/stat.
   HostLoad sample_load(std::string_view statistics, const LoopThreadUsages& usages);
 
  private:
@@ -39,10 +40,10 @@ class IdleCoreMonitor {
   Totals sum_totals(std::string_view statistics, const LoopThreadUsages& usages) const;
 
   const CoreSet cores_;
-  Totals totals_;
+  // The window's samples, and the one before them. A change of `is_load_low_` restarts it.
+  std::deque<Totals> samples_;
   bool is_load_low_ = false;
   int64_t required_idle_percent_ = kMinIdlePercent;
-  int contrary_sample_count_ = 0;  // Consecutive ones that contradict `is_load_low_`.
 };
 
 }  // namespace remora

@@ -12,9 +12,9 @@ class IdleCoreMonitorTest : public testing::Test {
  protected:
   // Each sample lasts one second. Core 0 is idle, and the thread bulk0 waits.
   HostLoad add_samples(int idle_percent, Duration running_time, Duration waiting_time,
-                       int sample_count = IdleCoreMonitor::kMinSampleCount) {
+                       size_t sample_count = 2 * IdleCoreMonitor::kWindowSampleCount) {
     HostLoad load{};
-    for (int index = 0; index < sample_count; ++index) {
+    for (size_t index = 0; index < sample_count; ++index) {
       busy_count += 100 - idle_percent;
       idle_count += idle_percent;
       usages["io0"].running_time += running_time;
@@ -64,8 +64,8 @@ TEST_F(IdleCoreMonitorTest, FollowsTheWaitUpAndTheIdleShareDown) {
 TEST_F(IdleCoreMonitorTest, IgnoresShortBurstsOfLoad) {
   ASSERT_EQ(add_samples(60, 500ms, 0ms), kLow);
   for (int burst_index = 0; burst_index < 3; ++burst_index) {
-    EXPECT_EQ(add_samples(0, 500ms, 500ms, IdleCoreMonitor::kMinSampleCount - 1), kLow);
-    EXPECT_EQ(add_samples(60, 500ms, 0ms, 1), kLow);
+    EXPECT_EQ(add_samples(0, 500ms, 100ms, IdleCoreMonitor::kWindowSampleCount / 2), kLow);
+    EXPECT_EQ(add_samples(60, 500ms, 0ms), kLow);
   }
 }
 

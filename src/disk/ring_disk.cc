@@ -76,6 +76,7 @@ RingDisk::RingDisk(Reactor& reactor, FileDescriptor file, std::string path, uint
 // The kernel may access the buffers of submitted requests until they complete.
 RingDisk::~RingDisk() {
   reactor_.remove_descriptor(ring_.ring_fd, *this);
+  reactor_.add_disk_requests(-static_cast<int>(ring_request_count_));
   size_t submitted_count = ring_request_count_ - io_uring_sq_ready(&ring_);
   while (submitted_count > 0) {
     io_uring_cqe* completion = nullptr;
@@ -257,6 +258,7 @@ bool RingDisk::is_sliced(const Operation& operation) const {
 
 void RingDisk::prepare_request(uint32_t slot_index) {
   ++ring_request_count_;
+  reactor_.add_disk_requests(1);
   io_uring_sqe* request = io_uring_get_sqe(&ring_);
   REMORA_CHECK(request != nullptr);
   const auto& [type, offset_bytes, size_bytes, buffer, done] = slots_[slot_index];
@@ -304,6 +306,7 @@ void RingDisk::handle_events(uint32_t /*events*/) {
     const int result = completion->res;
     io_uring_cqe_seen(&ring_, completion);
     --ring_request_count_;
+    reactor_.add_disk_requests(-1);
     handle_completion(slot_index, result, now);
   });
   for (unsigned count = io_uring_cq_ready(&ring_); count > 0; --count) handle_next_completion();

@@ -204,6 +204,7 @@ bool Reactor::apply_scheduling_policy(Instant now, bool has_frequent_events) {
       {.host_load = host_load_,
        .is_real_time_available = priority_->is_real_time_available(),
        .is_polling_useful = has_frequent_events && (is_requested || has_high_load),
+       .has_disk_requests = disk_request_count_ > 0,
        .time_since_event = now - last_event_time_});
   priority_->set_suspended(action == SchedulingAction::kSleep || action == SchedulingAction::kPoll);
   return action == SchedulingAction::kPoll || action == SchedulingAction::kRealTimePoll;

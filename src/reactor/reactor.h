@@ -64,6 +64,8 @@ class Reactor final : public IoLoop {
   bool drop_callbacks();
   // Thread-safe.
   void set_host_load(HostLoad load) { host_load_ = load; }
+  // Counts the requests that the thread has passed to the kernel. Completions subtract.
+  void add_disk_requests(int count) { disk_request_count_ += count; }
   // The total duration of its handlers. Thread-safe.
   Duration get_busy_duration() const { return stall_detector_.get_busy_duration(); }
 
@@ -137,6 +139,7 @@ class Reactor final : public IoLoop {
   std::optional<ElevatedPriority> priority_;  // During run().
   PollingPolicy polling_policy_;
   HighLoadDetector load_detector_;
+  int disk_request_count_ = 0;
   uint64_t polling_request_count_ = 0;  // The thread's, at the last iteration.
   Instant polling_end_time_;            // Of the last of those requests.
   StallDetector stall_detector_;

@@ -19,6 +19,7 @@ struct SchedulingState {
   bool is_real_time_available = false;
   // The thread has frequent events, and either a high load or a guest with a closed loop.
   bool is_polling_useful = false;
+  bool has_disk_requests = false;
   Duration time_since_event{};
 };
 
@@ -33,7 +34,9 @@ constexpr SchedulingAction choose_scheduling_action(const SchedulingState& state
     return state.is_polling_useful ? SchedulingAction::kPoll : SchedulingAction::kSleep;
   // An ordinary thread that polls beside a guest waits for that guest's time slices.
   if (!state.is_real_time_available) return SchedulingAction::kSleep;
+  // A file system can complete a write on a kernel worker that is bound to this core.
   const bool should_poll = state.host_load == HostLoad::kHigh && state.is_polling_useful &&
+                           !state.has_disk_requests &&
                            state.time_since_event < kMaxRealTimePollDuration;
   return should_poll ? SchedulingAction::kRealTimePoll : SchedulingAction::kRealTimeSleep;
 }
