@@ -33,6 +33,8 @@ struct NoiseCase {
   // Every round trip gradually takes up to this much longer, in bursts of about a second that cover
   // a third of the time, independent of the copies.
   double burst_delay_ms = 0;
+  // The median of a log-normal addition to every round trip, which changes 25 times a second.
+  double varying_delay_ms = 0;
   double round_trip_ms = 2.5;
   double jitter_ms = 0;  // Uniform, for each of a slice's packets, which arrive in order.
   bool has_guests_before_copies = true;
@@ -66,12 +68,19 @@ class NoiseModel {
     });
   }
 
+  void start_varying_delay() {
+    repeat_randomly(25, [this] {
+      varying_delay_ =
+          convert_ms(options_.varying_delay_ms * std::lognormal_distribution(0.0, 0.9)(random_));
+    });
+  }
+
   void start_guests() {
     repeat_randomly(options_.guest_requests_per_second, [this] {
       const Duration device_time = draw_device_time(random_);
       const Instant end_time =
           enqueue_work(1e3 * options_.guest_utilization / options_.guest_requests_per_second) +
-          device_time + convert_ms(options_.round_trip_ms) + get_burst_delay();
+          device_time + convert_ms(options_.round_trip_ms) + get_added_delay();
       run_after_stalls(end_time, [this, device_time, start_time = process_.get_time()] {
         latencies_.push_back(process_.get_time() - start_time);
         for (Store& store : stores_) store.controller.record_guest_commit(start_time);
@@ -127,11 +136,11 @@ class NoiseModel {
                       std::lognormal_distribution(0.0, 0.5)(random));
   }
 
-  Duration get_burst_delay() {
+  Duration get_added_delay() {
     const Instant now = process_.get_time();
-    return now < burst_end_time_
-               ? std::min(now - burst_start_time_, convert_ms(options_.burst_delay_ms))
-               : Duration::zero();
+    return varying_delay_ + (now < burst_end_time_ ? std::min(now - burst_start_time_,
+                                                              convert_ms(options_.burst_delay_ms))
+                                                   : Duration::zero());
   }
 
   Duration draw_one_way_time(int packet_count) {
@@ -172,7 +181,7 @@ class NoiseModel {
       const Instant send_time =
           enqueue_work(1e3 * kSliceBytes / (options_.capacity_mib_per_second * kMiB));
       store.last_request_arrival_time = std::max(
-          store.last_request_arrival_time, send_time + draw_one_way_time(1) + get_burst_delay());
+          store.last_request_arrival_time, send_time + draw_one_way_time(1) + get_added_delay());
       store.last_slice_arrival_time = std::max(
           store.last_slice_arrival_time, store.last_request_arrival_time + draw_one_way_time(3));
       run_after_stalls(store.last_slice_arrival_time, [&, now] {
@@ -194,6 +203,7 @@ class NoiseModel {
   std::deque<Store> stores_;
   Instant queue_end_time_;
   Instant stall_end_time_;
+  Duration varying_delay_{};
   Instant burst_start_time_;
   Instant burst_end_time_;
   std::vector<Duration> latencies_;
@@ -203,6 +213,7 @@ class NoiseModel {
 Result measure_case(const NoiseCase& options, uint64_t seed, bool has_copies) {
   NoiseModel model(options, seed);
   if (options.burst_delay_ms != 0) model.start_bursts();
+  if (options.varying_delay_ms != 0) model.start_varying_delay();
   if (options.has_guests_before_copies) model.start_guests();
   model.measure(10s);
   if (has_copies) model.start_copies();
@@ -247,6 +258,15 @@ INSTANTIATE_TEST_SUITE_P(
     Hosts, CopyNoiseTest,
     testing::Values(
         kNoisyHost,
+        vary_noisy_host("VaryingDelay",
+                        [](NoiseCase& options) {
+                          options.varying_delay_ms = 3;
+                          options.burst_delay_ms = 20;
+                          options.stalls_per_second = 0;
+                          options.device_ms = 0.3;
+                          options.guest_utilization = 0.05;
+                          options.min_copy_mib_per_second = 100;
+                        }),
         vary_noisy_host("RareLongStalls",
                         [](NoiseCase& options) {
                           options.stalls_per_second = 1;

@@ -234,6 +234,12 @@ TEST_F(CopyThrottleTest, RecoversWhenGuestsSlowDownForAnotherCause) {
   EXPECT_GT(measure_rate(get_latency), 900);
 }
 
+TEST_F(CopyThrottleTest, EarlierSlowPeriodDoesNotExcuseCopies) {
+  for (int second = 0; second < 12; ++second) measure_rate([](double) { return Duration(5ms); });
+  const double rate = measure_steady_rate([](double rate) { return rate > 300 ? 2ms : 500us; });
+  EXPECT_THAT(rate, testing::AllOf(testing::Gt(200), testing::Lt(330)));
+}
+
 TEST_F(CopyThrottleTest, HigherPurposesGoFirst) {
   std::vector<int> order;
   for (const auto purpose :

@@ -32,12 +32,13 @@ constexpr int kIdleLatencyFactor = 2;
 }  // namespace
 
 void LatencyReference::add_sample(Duration sample) {
-  const Duration lasting_level = samples_.empty() ? sample : std::min(sample, samples_.back());
+  const Duration previous_sample = samples_.empty() ? sample : samples_.back();
   if (samples_.size() == kMaxSampleCount) samples_.pop_front();
   samples_.push_back(sample);
   std::vector<Duration> sorted(samples_.begin(), samples_.end());
   std::ranges::sort(sorted);
-  level_ = std::max(sorted[(sorted.size() - 1) * 3 / 4], lasting_level);
+  const auto [lower_sample, higher_sample] = std::minmax(sample, previous_sample);
+  level_ = std::clamp(sorted[(sorted.size() - 1) * 3 / 4], lower_sample, higher_sample * 3 / 2);
 }
 
 void LatencySignal::record_latency(Duration latency, bool is_reference, Instant now) {

@@ -8,7 +8,8 @@
 namespace remora {
 
 // The level of a latency while copies pause, from one sample for each recent pause. A stall in a
-// few pauses does not raise it, but noise that recurs does, and so does a lasting change.
+// few pauses does not raise it, but noise that recurs does. It follows a change that two samples
+// show.
 class LatencyReference {
  public:
   void add_sample(Duration sample);
