@@ -1,5 +1,6 @@
 # Control copies in windows of 5 ms, and by the network's delay
 
+This is the controller of 0.5.0. [copy-control-by-cause.md](copy-control-by-cause.md) describes what replaced its rules.
 The figures before [On the rig](#on-the-rig) are from queueing models, unless stated.
 
 ## Problem

@@ -11,6 +11,8 @@ as many as the store completes within 8 ms.
 
 **Result.** The tester's drain had a write p99 of 652 ms, and 43 ms before it, in one run on a loaded machine.
 
+The [current controller](../copy-control-by-cause.md) has other rules. With it, one run had 528 ms, and 26 before.
+
 **Cost.** Copies are slower on a slow device. Repairs keep the minimum rate, because they restore the third copy.
 
 **Tests.** `CopyThrottleTest.YieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate` and `KeepsTheQueueOfAnIdleDeviceShort`.

@@ -14,7 +14,7 @@ struct CopyRates {
   uint64_t max_bytes_per_second = 0;
 };
 
-// Chooses the rate of one store's background copies. See journal/copy-control.md.
+// Chooses the rate of one store's background copies. See journal/copy-control-by-cause.md.
 //
 // Copies pause now and then, and slow down only while guests' latency is higher than in the pauses.
 // No latency is too high by itself, and all durations scale with the guests' latency. All stores
