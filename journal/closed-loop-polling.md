@@ -1,5 +1,7 @@
 # Idle hosts: no real-time priority, and polling for guests that wait
 
+[core-rotation.md](core-rotation.md) has since replaced the budget, the pauses and the switch by idle share.
+
 ## Problem
 
 Sleeping at real-time priority suits a busy host ([shared-cores.md](shared-cores.md)), but cost an idle one twice.

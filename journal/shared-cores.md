@@ -1,5 +1,7 @@
 # How I/O threads get a core beside busy guests
 
+[core-rotation.md](core-rotation.md) has since replaced the budget, the pauses and the switch by idle share.
+
 ## Problem
 
 Busy guests alone raised the write p99 across a drain from 0.9 to 5 ms ([real-host-benchmark.md](real-host-benchmark.md)).

@@ -1,5 +1,7 @@
 # What the slowest writes of `real` wait for
 
+[core-rotation.md](core-rotation.md) has since replaced the budget, the pauses and the switch by idle share.
+
 All runs are single ones of `bench.real` on an idle 32-core VM, with recycling, unless stated. The VM is nested, and the hypervisor's steal
 varied from 0.01 to 2.5 cores between runs. Above about 0.3 cores it doubled a p99, so each row gives it. Floors were 0.18 to 0.47 ms.
 

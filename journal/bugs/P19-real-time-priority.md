@@ -1,11 +1,16 @@
-# P19: guests wait behind real-time I/O threads (open)
+# P19: guests wait behind real-time I/O threads
 
 - **Found by** an independent model tester: the shape `busy` has a write p99 of 30 ms across the drain, and 2.4 ms without `CAP_SYS_NICE`.
 - **Why `real` hid it:** its generator has cores of its own. `bench.real --shared-generator` runs it like a guest, and shows the same 30 ms.
-- **Cause,** not traced: Linux wakes a real-time thread on its last core even if an ordinary thread runs there. A guest's thread that shares a core with a volume's
-  thread then gets a tenth of it, until the load balancer moves it.
+- **Cause:** Linux wakes a guest's thread on the core of a real-time thread that sleeps for a moment. The guest sends a request, and `select_task_rq_rt()` wakes that thread
+  on its last core, whatever ordinary thread runs there. The guest falls behind, so it no longer sleeps, and no wake-up moves it.
+  In a trace of the scheduler's events, the generator ran for 29% of the time and waited for 65%. It waited for 60% after a preemption, for 38% behind the volume's thread,
+  and for 61% while another core was idle.
+- **Fix:** a real-time thread moves to another core after each 2 ms of CPU time, and has the priority only after a measured wait. The shared generator then has about 4 ms,
+  as without any priority. [core-rotation.md](../core-rotation.md) has the figures, and the targets that are still missed.
+- **Tests:** `ThreadPriorityTest.RealTimeThreadLeavesItsCoreAfterEachIntervalAndKeepsItsAffinity`, `IdleCoreMonitorTest` and `SchedulingPolicyTest`.
 
-Two fixes were tried, and neither holds. Each figure is the write p99 across the drain in ms, from one run on an isolated 32-core VM with Linux 7.3;
+Two earlier fixes did not hold. Each figure is the write p99 across the drain in ms, from one run on an isolated 32-core VM with Linux 7.3;
 `real` ran at `--scale 0.35`.
 
 ## A weight instead of real-time priority
@@ -34,10 +39,3 @@ wait for a core" has it, and the next one reverts it. Four of six runs had 2.6 t
 
 The wait does not separate the shapes. In the run at 6%, a loaded daemon without the priority waited 1.3% of the time at the median, 6.3% at the 90th percentile and 19% at the 99th.
 So each daemon reached the threshold soon, and kept the priority for far longer than it lacked it. The disturbed runs at 4 and 8% had the same share.
-
-## What stands in the way
-
-- Any switch, however good, leaves the shared generator at 30 ms or `real` at 3.5: on that host the threads do wait, and the priority does hurt the guest.
-- Deleting the priority gives 1.7 to 4.6 ms everywhere. It would be the better default for guests that share cores, and lose the headline's 1 ms.
-- Untried: a volume's thread that needs far less than 85% of a core, so that a guest beside it keeps up; the priority only for stores' threads;
-  a real-time thread that moves to an idle core when it has preempted another.
