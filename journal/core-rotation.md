@@ -83,15 +83,18 @@ That lies between two benchmarks, and is otherwise untuned.
 A real-time thread does not poll while it waits for a disk, because iomap completes direct writes on a kernel worker that is bound to the core.
 That is a precaution from knowledge of the kernel; no NVMe device was measured. Neither was the preference for cores of one L3 cache.
 
+On the shared machine, three alternating runs had a peak of 111,000 to 122,000 writes/s for one volume, against 97,000 to 109,000 with the policy of 0.5.0.
+The p50 at depth 1 was 47 to 52 µs, against 37 to 50. Those builds differ in other changes too.
+
 ## What stands in the way
 
 - **1 ms with a shared generator is out of the daemon's reach.** That generator waits for the other guests' time slices: it alone is 1.1 ms late at the 99th percentile
-  when the daemons have no priority, and it waits as long again to read a completion.
-- **`real` is not safely under 1 ms.** One whole drain on the isolated machine had 1.2, with an interval of 1 ms and copies about three times as fast as those of 0.5.0.
+  when the daemons have no priority. It must get a core a second time to read the completion.
+- **`real` is not safely under 1 ms.** One whole drain on the isolated machine had 1.2, with an interval of 1 ms and the faster copies that followed 0.5.0.
   The final settings ran only on the shared machine, with 0.86 and 1.2. A thread that migrated only when it has preempted another would save the 0.1 ms,
   but Linux does not tell it. The counters of `cpuidle` might, and are untried.
 - **`busy` misses 2.4 ms even without priority,** since copies became faster. That was not traced. The final switch was not timed in that shape.
 - Polling costs CPU time: 350 to 380 µs per write at 10,000 writes/s, against 340. It was 460 while the stores' threads polled for their disks too.
 - A host that becomes busy keeps ordinary threads for up to two seconds, instead of half a second.
-- On the shared machine, about one run in five had a stall of 17 to 60 ms. In the two that were examined, threads of several processes spent 3 to 11 ms inside `send()` at once.
+- On the shared machine, five of about twenty runs had a stall of 17 to 60 ms. In the two that were examined, threads of several processes spent 3 to 11 ms inside `send()` at once.
   The cause is unknown. Two runs of 0.5.0's policy had none.
