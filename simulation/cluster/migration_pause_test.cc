@@ -74,6 +74,7 @@ class MigrationPauseTest : public ScenarioFixture {
 
   // Returns the time until the destination's first write has completed.
   Duration measure_switchover(Mode mode, Duration preparation_duration = 500ms) {
+    first_write_time.reset();
     Host& destination = find_destination();
     // A host's relay always has a recent reading of the leader's clock.
     run_command(Command::kShow, destination);
@@ -125,12 +126,22 @@ TEST_P(MigrationPauseTest, CountsOfASwitchoverByTheFirstWrite) {
   expect_counts(measure_switchover(Mode::kFirstWrite), 3, 2);
 }
 
+// Each sync can wait for one batch that the new member has caused. Such a wait depends on the
+// switchover's start time, whereas an additional step would lengthen the shortest pause too.
 TEST_P(MigrationPauseTest, CountsOfASwitchoverAtTheStartOfTheCopy) {
-  ASSERT_NO_FATAL_FAILURE(start_hosts());
-  const Duration pause = measure_switchover(Mode::kFirstWrite, /*preparation_duration=*/5ms);
-  EXPECT_EQ(pause / kRoundTrip, 3);
-  // Each of the two syncs can follow one that the new member has caused.
-  EXPECT_LE(pause % kRoundTrip / kSyncLatency, 4);
+  constexpr int kRoundTripCount = 3;
+  constexpr int kSyncCount = 2;
+  Duration min_pause = Duration::max();
+  for (Duration preparation = 5ms; preparation <= 8ms; preparation += 2 * kSyncLatency) {
+    SCOPED_TRACE(fmt::format("preparation_us={}", preparation / 1us));
+    ASSERT_NO_FATAL_FAILURE(start_hosts());
+    const Duration pause = measure_switchover(Mode::kFirstWrite, preparation);
+    EXPECT_EQ(pause / kRoundTrip, kRoundTripCount);
+    EXPECT_LE(pause % kRoundTrip / kSyncLatency, 2 * kSyncCount);
+    EXPECT_EQ(simulation->get_result().violation, "");
+    min_pause = std::min(min_pause, pause);
+  }
+  expect_counts(min_pause, kRoundTripCount, kSyncCount);
 }
 
 TEST_P(MigrationPauseTest, CountsOfAPreparedCommand) {
