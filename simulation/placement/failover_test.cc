@@ -37,11 +37,19 @@ class FailoverTest : public ::testing::Test, protected FakeCluster {
     });
   }
 
-  // An owner's announcement of a new member belongs to the change that added it.
+  // An owner's announcement of a new member belongs to the change that added it. It keeps every
+  // member, unlike the removal of an unannounced one.
   void count_record_change(const KeyValue& change) {
     const auto record = metadata::decode_value<proto::VolumeRecord>(change).value();
-    const auto count = std::ranges::count_if(record.members(), &proto::Member::is_unannounced);
-    record_change_count += count < std::exchange(unannounced_counts[change.key], count) ? 0 : 1;
+    const proto::VolumeRecord previous = std::exchange(changed_records[change.key], record);
+    const auto count_unannounced = [](const proto::VolumeRecord& version) {
+      return std::ranges::count_if(version.members(), &proto::Member::is_unannounced);
+    };
+    const bool is_announcement =
+        count_unannounced(record) < count_unannounced(previous) &&
+        std::ranges::equal(record.members(), previous.members(), {}, &proto::Member::replica_id,
+                           &proto::Member::replica_id);
+    record_change_count += is_announcement ? 0 : 1;
   }
 
   static std::string get_name(int index) { return fmt::format("host{}", index); }
@@ -55,7 +63,7 @@ class FailoverTest : public ::testing::Test, protected FakeCluster {
     }
   }
 
-  std::map<std::string, ptrdiff_t> unannounced_counts;  // By the volume's key.
+  std::map<std::string, proto::VolumeRecord> changed_records;  // By the volume's key.
   int record_change_count = 0;
 };
 
