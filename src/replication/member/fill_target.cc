@@ -24,6 +24,7 @@ constexpr Duration kHotChunksLifetime = 2s;
 constexpr Duration kSliceTimeout = 60s;
 // A slice moves to another source if its own has answered no slice of this fill for this long.
 constexpr Duration kMinSilenceTimeout = 5s;
+constexpr Duration kMaxFastSliceDuration = 2s;
 constexpr Duration kMinSlowSliceDuration = 50ms;
 constexpr int kSlowSourceFactor = 4;
 constexpr Duration kNoSpaceRetryDelay = 10s;
@@ -89,19 +90,30 @@ void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
 
 // The daemon of a hung device still answers keepalives, and without writes also the owner's
 // heartbeats. So its requests would last until kSliceTimeout.
+//
+// A source that is only busy still serves a cancelled request. So silence cancels one only while
+// another source is known to be fast, which that source's own silence disproves.
 void FillTarget::cancel_requests_to_hung_sources() {
   const Instant now = host_.loop.get_time();
   const auto& sources = order_.sources();
-  for (auto next = passes_.begin(); next != passes_.end();) {
+  for (const Pass& pass : passes_) {
+    if (pass.request != nullptr && now - pass.silence_start_time >= kMaxFastSliceDuration)
+      slice_durations_.erase(pass.source.replica_id());
+  }
+  const bool has_fast_source = std::ranges::any_of(sources, [this](const proto::Member& source) {
+    const auto duration = slice_durations_.find(source.replica_id());
+    return duration != slice_durations_.end() && duration->second < kMaxFastSliceDuration;
+  });
+  for (auto next = passes_.begin(); next != passes_.end() && !sources.empty();) {
     const auto pass = next++;
     if (pass->request == nullptr) continue;
-    const auto own_count =
-        std::ranges::count(sources, pass->source.replica_id(), &proto::Member::replica_id);
-    // A source that is only slow still serves the cancelled requests, so the timeout doubles.
-    const bool is_silent =
+    const bool is_listed =
+        std::ranges::count(sources, pass->source.replica_id(), &proto::Member::replica_id) != 0;
+    const bool is_hung =
+        has_fast_source &&
         now - pass->silence_start_time >= kMinSilenceTimeout * (1 << pass->cancellation_count);
-    if (own_count == sources.size() || (own_count != 0 && !is_silent)) continue;
-    if (is_silent) ++pass->cancellation_count;
+    if (is_listed && !is_hung) continue;
+    if (is_hung) ++pass->cancellation_count;
     handle_reply(pass, {}, absl::UnavailableError("the source is silent or was removed"), {});
   }
 }

@@ -134,6 +134,17 @@ TEST_P(FillTest, SlowSourceDoesNotServeWholeChunks) {
   EXPECT_EQ(slow_count, 0);
 }
 
+TEST_P(FillTest, NoSliceIsCancelledWhileAllSourcesAreBusy) {
+  for (ChunkIndex chunk; chunk < ChunkIndex(2); ++chunk)
+    write_to_sources(get_first_block(chunk), kMaxTransferBlocks);
+  source_delays = {40s, 40s};
+  for (int heartbeat_count = 0; heartbeat_count < 45; ++heartbeat_count) {
+    fill->set_order(order, proto::ROLE_FULL);
+    scheduler.run_for(1s);
+  }
+  EXPECT_GT(fill->get_totals().byte_count, 0);
+}
+
 TEST_P(FillTest, MissedReadsGoFirstAndThenHotChunks) {
   for (const uint64_t chunk : {10, 20, 30, 40}) {
     write_to_sources(get_first_block(ChunkIndex(chunk)), kMaxTransferBlocks);
