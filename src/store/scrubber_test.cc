@@ -174,6 +174,21 @@ TEST_F(BitRotTest, FailedReadAcrossAGapIsRepeatedOneBlockAtATime) {
   ASSERT_TRUE(scheduler.run_until([&] { return result.has_value(); }));
 }
 
+TEST_F(BitRotTest, ManyUnreadableBlocksLeaveAStoreWithAReadableSuperblockInService) {
+  for (uint64_t block = 0; block < 16; ++block) {
+    std::optional<IoError> result;
+    disk.get_options().read_failure_probability = 1;
+    get_replica().read_blocks(std::array{BlockIndex(block)}, {}, ReadPriority::kGuest,
+                              [&](IoError error, const BlockData&) { result = error; });
+    ASSERT_TRUE(
+        scheduler.run_until([&] { return store->get_activity().read_error_count > block; }));
+    disk.get_options().read_failure_probability = 0;
+    scheduler.run_for(100ms);
+    EXPECT_EQ(result, IoError::kDamaged);
+  }
+  EXPECT_EQ(store->get_health(), absl::OkStatus());
+}
+
 TEST_F(BitRotTest, DamageMarkSurvivesACrashWithinTheCheckpointDelay) {
   ASSERT_EQ(read_block(kRottenBlock), IoError::kDamaged);
   scheduler.run_for(100ms);

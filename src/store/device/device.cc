@@ -239,7 +239,7 @@ StatusCallback Device::wrap_map_completion(HangDetector& jobs, Disk::Completion 
 }
 
 void Device::count_read_result(Address address, IoError error) {
-  constexpr size_t kMaxConsecutiveFailures = 16;
+  static constexpr size_t kMaxConsecutiveFailures = 16;
   --pending_read_count_;
   const bool is_concurrent = concurrent_read_count_ > 0;
   if (is_concurrent) --concurrent_read_count_;
@@ -248,10 +248,13 @@ void Device::count_read_result(Address address, IoError error) {
   if (is_concurrent) return;
   concurrent_read_count_ = pending_read_count_;
   unreadable_addresses_.insert(address);
-  if (unreadable_addresses_.size() == kMaxConsecutiveFailures) {
+  if (unreadable_addresses_.size() != kMaxConsecutiveFailures || is_failed()) return;
+  // A repair asks an idle store for only its unreadable blocks. So a superblock's read decides.
+  read(Address(), Buffer(kBlockBytes), [this](IoError /*error*/) {
+    if (unreadable_addresses_.size() < kMaxConsecutiveFailures) return;
     record_status(absl::UnavailableError(
         fmt::format("{} consecutive reads of the data file failed", kMaxConsecutiveFailures)));
-  }
+  });
 }
 
 bool Device::reject_if_failed(Disk::Completion& done) {
