@@ -464,18 +464,23 @@ def test_failure_of_a_superseded_full_receive_keeps_later_snapshots(cluster):
 
 @contextmanager
 def start_receive_without_attachment(cluster, stream_path):
-    """Relays the command's requests until it has created volume `copy`, and after the block."""
+    """Relays the command's requests until it has created volume `copy`, and stops it for the block.
+
+    A command bypasses a relay that is silent for 300 ms, so it gets its key only once it is stopped.
+    """
     relay_path = cluster.directory / "clients" / "volume-manager" / "relay.sock"
     config_path = relay_path.with_name("client.toml")
-    config_path.write_text(
-        re.sub(r"(?m)^socket = .*", 'socket = "relay.sock"', config_path.read_text()))
+    config = re.sub(r"(?m)^socket = .*", 'socket = "relay.sock"', config_path.read_text())
+    config_path.write_text(re.sub(r"(?m)^key_file = .*", 'key_file = "relay.key"', config))
 
-    def relay_until(is_done):
+    def relay_until(sender, text):
         while True:
             source = select.select([client, server], [], [], TIMEOUT_S)[0][0]
-            if source is client and is_done() or not (data := source.recv(MIB)):
-                return
+            data = source.recv(MIB)
+            assert data, f"the connection has ended before a message with {text}"
             (server if source is client else client).sendall(data)
+            if source is sender and text in data:
+                return
 
     with (socket.create_server(str(relay_path), family=socket.AF_UNIX) as listener,
           socket.socket(socket.AF_UNIX) as server, stream_path.open("rb") as stream,
@@ -484,9 +489,17 @@ def start_receive_without_attachment(cluster, stream_path):
         listener.settimeout(TIMEOUT_S)
         server.connect(str(cluster.directory / "sockets" / "clients" / "volume-manager.sock"))
         with listener.accept()[0] as client:
-            relay_until(lambda: "copy" in cluster.run_as_text("volume list"))
-            yield process
-            relay_until(lambda: False)
+            relay_until(client, b"host1")  # The request of the creation.
+            relay_until(server, b"copy")  # Its reply.
+            assert select.select([client], [], [], TIMEOUT_S)[0]
+            process.send_signal(signal.SIGSTOP)
+            try:
+                relay_path.with_name("relay.key").symlink_to(
+                    cluster.directory / "certificates" / "volume-manager.key")
+                yield process
+            finally:
+                process.send_signal(signal.SIGCONT)
+            process.wait(TIMEOUT_S)
 
 
 @pytest.mark.parametrize("is_second_killed", [False, True])
