@@ -15,8 +15,10 @@ these files name are language models.
 - [fill-at-scale](fill-at-scale.md): A fill whose cost does not grow with the volume.
 - [copy-rate](copy-rate.md): Feedback control of the copy rate, and fair shares of a store.
 - [copy-control](copy-control.md): Controlling copies in windows of 5 ms.
+- [copy-control-by-cause](copy-control-by-cause.md): Slowing copies down only for delays that they cause.
 - [copy-cost](copy-cost.md): The CPU time and device reads of a copy, catch-up, and the working set.
-- [log-shedding](log-shedding.md): Three logs instead of four on a congested link.
+- [copy-path](copy-path.md): Copies on worker threads, larger slices, and what limits their rate.
+- [log-shedding](log-shedding.md): Three logs instead of four on a congested link, and why that was deleted.
 - [local-reads](local-reads.md): Keeping reads local beside a long tail.
 - [clones](clones.md): A parent reference and one cache per host.
 - [snapshot-protocol](snapshot-protocol.md): Taking a snapshot of one instant.
@@ -66,6 +68,7 @@ these files name are language models.
 - [domain-groups](domain-groups.md): Patching several racks together, and the chance of loss.
 - [zones](zones.md): Letting all copies follow a VM that moves far away.
 - [maintenance-and-balance](maintenance-and-balance.md): Maintenance grants, patch plans, admission and balance.
+- [drain-tail](drain-tail.md): Slow targets, stragglers, and room for arriving guests.
 - [step-pacing](step-pacing.md): The latency of commands during many drains.
 - [placement-by-load](placement-by-load.md): Choosing stores by request rate too.
 - [space-allowance](space-allowance.md): A limit on overcommit, and who waits in a full store.
@@ -107,6 +110,9 @@ these files name are language models.
 - [volume-thread](volume-thread.md): What the slowest writes of `real` wait for.
 - [send-offload](send-offload.md): Sending on workers, the other options timed on `real`, and starved guest threads.
 - [closed-loop-polling](closed-loop-polling.md): Priority and polling on idle hosts.
+- [core-rotation](core-rotation.md): Why real-time threads migrate, and when they have the priority.
+- [write-path](write-path.md): The profile and roofline of a write's threads, each change alone, and what stands in the way.
+- [delay-window](delay-window.md): The fair share's window at high latencies, and simultaneous probes.
 - [movable-volumes](movable-volumes.md): Moving a busy volume to another thread.
 - [copies-and-tls-records](copies-and-tls-records.md): Buffers by reference, and a TLS record layer.
 - [sharing-a-host](sharing-a-host.md): Stall detection, and isolation between volumes.
@@ -154,6 +160,7 @@ these files name are language models.
 
 ## Benchmarks
 
+- [where-the-time-goes](where-the-time-goes.md): A drain's phases and waits on the rig and on separate machines, beside the hardware's limit.
 - [baseline](baseline.md): The first complete version's figures.
 - [benchmark-shapes](benchmark-shapes.md): Drains of large volumes and full hosts.
 - [real-host-benchmark](real-host-benchmark.md): A drain with dense data, a cold map and busy guests.

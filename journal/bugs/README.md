@@ -10,10 +10,18 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 |---|---|---|
 | [N47](N47-revoked-server-certificate.md) | A client's directory lacks the revocation of a server's certificate | That server can give the client false answers, but executes no command |
 | [G1](G1-refused-record.md), [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md), [G85](G85-full-thin-store-stops-cleaning.md) | A cluster is above 80%, a guest grows faster than copies move, or a thin store's file system is full | Growing volumes wait for space that the cluster has elsewhere. On a full file system all writes wait, and sometimes discards |
-| [L86](L86-two-lost-stores-of-three.md) | Three hosts lose two stores, and etcd is rolled back | A fenced owner serves again |
-| L103 | `virsh restore` gets the image of a memory snapshot, after which the same instance has written | The guest corrupts its file systems |
-| [W130](W130-reload-exempts-writes-from-the-limit.md) | A daemon reloads | The writes in flight pass the I/O limit |
-| [P19](P19-real-time-priority.md) | A guest's thread shares cores with real-time I/O threads | Its write p99 rises to 30 ms |
+| [L103](L103-memory-snapshot-restored.md), rest | The hook's background process is killed before a memory snapshot, or the host fails before etcd records it | `virsh restore` accepts its image after later writes, which corrupts the guest's file systems |
+| [G160, G161](G160-G161-remaining-refusals-of-a-rollback.md) | Another volume has filled the stores; a command of 0.5.0 rolls back a volume of over half a store | A rollback that would fit is refused. New with G102's fix |
+| [G103](G102-G103-rollback-or-flatten-without-space.md), rest | Concurrent flattens, a growing guest, or a clone of more than four ancestors, which flattens itself unchecked | The flatten fills the stores, and cannot be cancelled |
+| [G104](G104-K19-G149-K20-late-refusals.md), rest | A repeated incremental receive, or a restore with a hypervisor's certificate, on nearly full stores | It can be refused although it fits |
+| [G155](G154-G155-loss-of-one-of-two-zones.md), rest | The owner of a `spread` volume fails within 2 s of the other zone | The volume waits |
+| [G156](G156-repair-beside-a-full-store.md), rest | A guest grows faster than a repair into its host's other store | Two complete copies remain |
+| [G99](G99-probe-counts-a-hung-device.md), rest | A device has hung for under 5 s | A migration's probe still counts it |
+| [G145](G145-started-chunks-starve-slices.md), rest | A store's queue of slices exceeds 30 s | Exports time out |
+| [W105](W103-W106-grants-approximate-the-protocol.md), rest | A drained host runs only a standby placement instance, which has no alias | It is called safe to reboot |
+| [P19](P19-real-time-priority.md), rest | A guest's thread shares busy cores | Its write p99 is several milliseconds |
+| [P32](P32-copies-of-discarded-ranges.md), rest | Large ranges were discarded beside snapshots | Copies, `verify` and `send` take time in proportion to them |
+| [P35](P35-repeated-rollback.md), rest | A rollback is interrupted, or follows one to another snapshot | It rewrites blocks that were already restored |
 | [L80](L80-one-domain-acknowledges.md), rest | A domain with three members is lost during a move; a takeover reaches only one domain | The volume needs a salvage; the adopted writes are in that domain only |
 | [G95](G95-planner-does-not-finish.md), rest | A repair's targets keep dying until the volume lists 15 members | It waits for one to return |
 | [A18](A18-block-status-delays-other-volumes.md), rest | An NBD client floods `BLOCK_STATUS` | Other volumes of its thread are delayed |
@@ -30,40 +38,19 @@ These have no report of their own:
 
 | Trigger | Effect |
 |---|---|
-| `volume salvage --to` gets more data than fits | It does not check that before it copies. |
-| `volume restore` runs on another machine than that of `--host` | It fails only after it has verified the whole chain. |
-| `snapshot send` | The event log shows it as `volume export`. |
 | One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
 
 Independent model testers have shown these on the real programs. No fix has been tried, and they have no test yet. The causes come from reading.
 
 | Id | Bug | Cause |
 |---|---|---|
-| L106 | `abort-migration` exits with 0, but a destination without etcd keeps the volume | An outdated record names that host as the source of an earlier migration |
-| G154 | A clone in the other of two zones makes its parent depend on that zone; new with L79's fix | The spread gives no preference to the guest's zone |
-| G155 | After the loss of one of two zones, a restart stops a `spread` volume; new with L80's fix | Spares are added on hosts that have just died, and the takeover awaits them |
-| G156 | Repairs into a host's other store leave one complete copy; new with G96's fix | The store is admitted for the present size of a volume that still grows |
-| G157 | `snapshot create` fails while a closed connection's writes wait for the I/O limit; new with P28's fix | The cut waits for them, and has 2 s |
-| W144 | A recovery restores a former parent that was deleted while three members were down; new with L76's fix | Their silence looks like a refusal |
-| W145 | During the upgrade, a grant takes down the only instance that can lead; new with L78's fix | An instance of 0.5.0 counts as a standby |
-| W146 | `status` calls a store nearly full at 26% without the cause, until its map meets ENOSPC; new with G8's fix | The report does not say that the map's reserve limits the store |
-| W141 | `salvage` calls a half-received volume complete | It reads the record only before its survey |
 | W140 | A saved guest misses a growth by a multiple of 8,191 sectors | The ring holds a 13-bit hash of the size |
-| W142 | The documented retention job exits with 0 when `merge-export` fails | A pipeline hides the status |
-| W143 | A copy with a damaged page of the block map counts as durable | The scrub never reads the pages |
-| G144 | Snapshots and clones of an unproven volume cannot be salvaged | Their sources are refused with the record |
-| G145 | Concurrent exports time out at a low copy rate | The throttle serves started chunks first, and a repeated slice joins the end of its queue |
-| G146 | The documented restore of a nightly chain exceeds `max_overcommit` | It keeps every received snapshot |
-| G147 | A clone's export fails on a damaged block of the parent that it has overwritten | It copies the whole parent first |
 | G148 | Concurrent deletions of one volume's snapshots expire | Conflicting swaps repeat without a queue |
-| G149 | `max_overcommit` refuses `salvage --to` | The lost volume still counts, and its dead hosts do not |
 | G151 | A clone migrates to a host that cannot reach its parent | The probe covers only its own members |
 | G152 | A clone's reads wait without etcd, beside two online copies of its parent | The cache reloads the members only when all have failed |
-| G153 | One unreadable block keeps other volumes' copies from a host | Its repair counts as running for ever |
 | P34 | Exports of clones and snapshots, and streams, ignore the copy rate | They use the guests' reader |
-| P35 | A repeated rollback rewrites what earlier ones restored | It lists every version above the snapshot's |
 
-G94, G98 to G100, G102 to G116, G118, G119, G121, W103 to W108, W111 to W115, W117, W119 to W123, P20, P21, P23 to P26, P29, P30 and P32 are open in the same way. The README's known issues summarize them.
+G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and P30 are open in the same way; only G100 has a test. The README's known issues summarize them.
 
 ## All reports
 
@@ -110,7 +97,9 @@ G94, G98 to G100, G102 to G116, G118, G119, G121, W103 to W108, W111 to W115, W1
   [L86-two-lost-stores-of-three](L86-two-lost-stores-of-three.md), [L87-late-swap-error](L87-late-swap-error.md), [L88-restored-database](L88-restored-database.md),
   [L89-unmanaged-snapshot](L89-unmanaged-snapshot.md), [L90-last-connection-keeps-a-writer](L90-last-connection-keeps-a-writer.md),
   [L97-operators-clone-snapshot](L97-operators-clone-snapshot.md), [L98-unconfirmed-cinder-snapshot](L98-unconfirmed-cinder-snapshot.md),
-  [L104-hot-plug-beside-a-running-source](L104-hot-plug-beside-a-running-source.md), [L105-start-adopts-a-connected-client](L105-start-adopts-a-connected-client.md).
+  [L103-memory-snapshot-restored](L103-memory-snapshot-restored.md), [L104-hot-plug-beside-a-running-source](L104-hot-plug-beside-a-running-source.md),
+  [L105-start-adopts-a-connected-client](L105-start-adopts-a-connected-client.md), [L106-abort-of-an-unrecorded-migration](L106-abort-of-an-unrecorded-migration.md),
+  [L107-L108-superseded-receive](L107-L108-superseded-receive.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -157,11 +146,17 @@ G94, G98 to G100, G102 to G116, G118, G119, G121, W103 to W108, W111 to W115, W1
   [W95-failed-second-migration](W95-failed-second-migration.md), [W96-delayed-claim](W96-delayed-claim.md),
   [W97-salvage-of-an-unfinished-restore](W97-salvage-of-an-unfinished-restore.md), [W98-start-during-a-takeover](W98-start-during-a-takeover.md),
   [W99-another-domain-splits-a-release](W99-another-domain-splits-a-release.md), [W100-request-accepted-after-a-pause](W100-request-accepted-after-a-pause.md),
-  [W101-W102-owner-misses-a-late-swap](W101-W102-owner-misses-a-late-swap.md), [W109-deletion-passes-without-answer](W109-deletion-passes-without-answer.md),
+  [W101-W102-owner-misses-a-late-swap](W101-W102-owner-misses-a-late-swap.md),
+  [W103-W106-grants-approximate-the-protocol](W103-W106-grants-approximate-the-protocol.md),
+  [W107-W108-G111-attached-snapshots](W107-W108-G111-attached-snapshots.md), [W109-deletion-passes-without-answer](W109-deletion-passes-without-answer.md),
+  [W111-W112-W119-W122-wrong-figures](W111-W112-W119-W122-wrong-figures.md), [W115-flatten-invalidates-a-saved-domain](W115-flatten-invalidates-a-saved-domain.md),
   [W116-renamed-parent](W116-renamed-parent.md), [W118-resize-raced-snapshot](W118-resize-raced-snapshot.md),
+  [W120-events-of-refused-steps](W120-events-of-refused-steps.md), [W121-K12-events-of-clones-and-streams](W121-K12-events-of-clones-and-streams.md),
   [W124-release-overtook-domain-start](W124-release-overtook-domain-start.md),
   [W130-reload-exempts-writes-from-the-limit](W130-reload-exempts-writes-from-the-limit.md), [W138-slow-member-waives-a-quorum](W138-slow-member-waives-a-quorum.md),
-  [W139-removed-volume-stays-attached](W139-removed-volume-stays-attached.md).
+  [W139-removed-volume-stays-attached](W139-removed-volume-stays-attached.md), [W141-salvage-misses-a-receive](W141-salvage-misses-a-receive.md),
+  [W143-scrub-omits-the-map](W143-scrub-omits-the-map.md), [W144-former-parent-returns](W144-former-parent-returns.md),
+  [W145-earlier-release-counted-as-standby](W145-earlier-release-counted-as-standby.md), [W146-nearly-full-without-a-cause](W146-nearly-full-without-a-cause.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -216,10 +211,22 @@ G94, G98 to G100, G102 to G116, G118, G119, G121, W103 to W108, W111 to W115, W1
   [G88-blocked-reads-deadlock](G88-blocked-reads-deadlock.md), [G89-loss-while-witnesses-shrink](G89-loss-while-witnesses-shrink.md),
   [G90-recovery-exceeds-request-size](G90-recovery-exceeds-request-size.md), [G91-batch-exceeds-request-size](G91-batch-exceeds-request-size.md),
   [G92-inventory-exceeds-frame-size](G92-inventory-exceeds-frame-size.md), [G93-deletion-reads-each-snapshot](G93-deletion-reads-each-snapshot.md),
-  [G95-planner-does-not-finish](G95-planner-does-not-finish.md), [G101-partial-discards-use-the-margin](G101-partial-discards-use-the-margin.md),
-  [G117-snapshot-salvage-after-a-resize](G117-snapshot-salvage-after-a-resize.md), [G120-interrupted-revert-or-reimage](G120-interrupted-revert-or-reimage.md),
+  [G94-quadratic-start](G94-quadratic-start.md), [G95-planner-does-not-finish](G95-planner-does-not-finish.md),
+  [G98-shedding-leaves-two-copies](G98-shedding-leaves-two-copies.md), [G99-probe-counts-a-hung-device](G99-probe-counts-a-hung-device.md),
+  [G101-partial-discards-use-the-margin](G101-partial-discards-use-the-margin.md),
+  [G102-G103-rollback-or-flatten-without-space](G102-G103-rollback-or-flatten-without-space.md),
+  [G104-K19-G149-K20-late-refusals](G104-K19-G149-K20-late-refusals.md), [G109-unreadable-sector](G109-unreadable-sector.md),
+  [G113-volume-named-twice](G113-volume-named-twice.md), [G116-G146-W142-documented-jobs](G116-G146-W142-documented-jobs.md),
+  [G117-snapshot-salvage-after-a-resize](G117-snapshot-salvage-after-a-resize.md), [G118-send-without-a-timeout](G118-send-without-a-timeout.md),
+  [G119-killed-receive](G119-killed-receive.md), [G120-interrupted-revert-or-reimage](G120-interrupted-revert-or-reimage.md),
   [G131-refusal-ends-the-collection](G131-refusal-ends-the-collection.md), [G132-killed-connection](G132-killed-connection.md),
-  [G150-writes-on-spares-were-unreadable](G150-writes-on-spares-were-unreadable.md).
+  [G144-salvage-of-an-unproven-snapshot](G144-salvage-of-an-unproven-snapshot.md), [G145-started-chunks-starve-slices](G145-started-chunks-starve-slices.md),
+  [G147-overwritten-damage-of-a-parent](G147-overwritten-damage-of-a-parent.md), [G150-writes-on-spares-were-unreadable](G150-writes-on-spares-were-unreadable.md),
+  [G153-endless-repair-blocks-its-host](G153-endless-repair-blocks-its-host.md), [G154-G155-loss-of-one-of-two-zones](G154-G155-loss-of-one-of-two-zones.md),
+  [G156-repair-beside-a-full-store](G156-repair-beside-a-full-store.md), [G157-snapshot-waits-for-the-limit](G157-snapshot-waits-for-the-limit.md),
+  [G158-G159-rollback-refused-although-it-fits](G158-G159-rollback-refused-although-it-fits.md),
+  [G160-G161-remaining-refusals-of-a-rollback](G160-G161-remaining-refusals-of-a-rollback.md), [G163-cancelled-slices](G163-cancelled-slices.md),
+  [G164-unreadable-blocks-of-the-last-copy](G164-unreadable-blocks-of-the-last-copy.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
@@ -228,9 +235,13 @@ G94, G98 to G100, G102 to G116, G118, G119, G121, W103 to W108, W111 to W115, W1
   [P11-takeover-awaits-an-excluded-member](P11-takeover-awaits-an-excluded-member.md), [P12-damage-on-a-spare](P12-damage-on-a-spare.md),
   [P13-scrub-in-a-crash-loop](P13-scrub-in-a-crash-loop.md), [P14-repeated-signals](P14-repeated-signals.md), [P15-partly-stored-write](P15-partly-stored-write.md),
   [P17-no-spare-after-link-faults](P17-no-spare-after-link-faults.md), [P19-real-time-priority](P19-real-time-priority.md),
-  [P22-stall-removes-local-copy](P22-stall-removes-local-copy.md), [P31-uncollected-snapshots-and-imports](P31-uncollected-snapshots-and-imports.md).
+  [P20-jitter-collapses-the-copy-rate](P20-jitter-collapses-the-copy-rate.md), [P22-stall-removes-local-copy](P22-stall-removes-local-copy.md),
+  [P24-hung-source](P24-hung-source.md), [P25-flattens-ignore-the-copy-rate](P25-flattens-ignore-the-copy-rate.md),
+  [P31-uncollected-snapshots-and-imports](P31-uncollected-snapshots-and-imports.md), [P32-copies-of-discarded-ranges](P32-copies-of-discarded-ranges.md),
+  [P35-repeated-rollback](P35-repeated-rollback.md), [P36-window-closed-by-external-delay](P36-window-closed-by-external-delay.md).
 - **Other:** [E1-thread-sanitizer-suppressions](E1-thread-sanitizer-suppressions.md), [N2-abandoned-member](N2-abandoned-member.md),
   [N7-failure-after-the-seal](N7-failure-after-the-seal.md), [N15-lagging-copy](N15-lagging-copy.md),
   [N24-opening-without-a-reserve](N24-opening-without-a-reserve.md), [N33-late-start-failure](N33-late-start-failure.md),
   [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md), [N47-revoked-server-certificate](N47-revoked-server-certificate.md),
-  [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md), [guest-memory-file-refused](guest-memory-file-refused.md).
+  [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md), [guest-memory-file-refused](guest-memory-file-refused.md),
+  [replies-on-a-hung-device](replies-on-a-hung-device.md).
