@@ -466,7 +466,7 @@ def test_failure_of_a_superseded_full_receive_keeps_later_snapshots(cluster):
 def start_receive_without_attachment(cluster, stream_path):
     """Relays the command's requests until it has created volume `copy`, and stops it for the block.
 
-    A command bypasses a relay that is silent for 300 ms, so it gets its key only once it is stopped.
+    A command bypasses a relay that is silent for 300 ms, so it has no key until it is stopped.
     """
     relay_path = cluster.directory / "clients" / "volume-manager" / "relay.sock"
     config_path = relay_path.with_name("client.toml")
