@@ -16,7 +16,9 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [G104](G104-K19-G149-K20-late-refusals.md), rest | A repeated incremental receive, or a restore with a hypervisor's certificate, on nearly full stores | It can be refused although it fits |
 | [G155](G154-G155-loss-of-one-of-two-zones.md), rest | The owner of a `spread` volume fails within 2 s of the other zone | The volume waits |
 | [G156](G156-repair-beside-a-full-store.md), rest | A guest grows faster than a repair into its host's other store | Two complete copies remain |
-| [G99](G99-probe-counts-a-hung-device.md), rest | A device has hung for under 5 s | A migration's probe still counts it |
+| [G99](G99-probe-counts-a-hung-device.md) | A member's device hangs, and a migration's destination cannot reach another member | The migration succeeds, and writes then wait |
+| [G165](G165-expired-slices-starve-catch-ups.md) | Over a hundred catch-ups share sources of a few MiB/s | They stop, and the volumes stay at two copies |
+| [P37](../where-the-time-goes.md#600-hosts) | 600 hosts share 150 noisy machines | Most databases do not sustain 5,000 writes/s, even without a drain. The cause is unknown |
 | [G145](G145-started-chunks-starve-slices.md), rest | A store's queue of slices exceeds 30 s | Exports time out |
 | [W105](W103-W106-grants-approximate-the-protocol.md), rest | A drained host runs only a standby placement instance, which has no alias | It is called safe to reboot |
 | [P19](P19-real-time-priority.md), rest | A guest's thread shares busy cores | Its write p99 is several milliseconds |
@@ -38,6 +40,7 @@ These have no report of their own:
 
 | Trigger | Effect |
 |---|---|
+| `volume detach` after two of three hosts have lost their stores | It times out, and does not name `attach --force`. |
 | One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
 
 Independent model testers have shown these on the real programs. No fix has been tried, and they have no test yet. The causes come from reading.
@@ -226,7 +229,8 @@ G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and
   [G156-repair-beside-a-full-store](G156-repair-beside-a-full-store.md), [G157-snapshot-waits-for-the-limit](G157-snapshot-waits-for-the-limit.md),
   [G158-G159-rollback-refused-although-it-fits](G158-G159-rollback-refused-although-it-fits.md),
   [G160-G161-remaining-refusals-of-a-rollback](G160-G161-remaining-refusals-of-a-rollback.md), [G163-cancelled-slices](G163-cancelled-slices.md),
-  [G164-unreadable-blocks-of-the-last-copy](G164-unreadable-blocks-of-the-last-copy.md).
+  [G164-unreadable-blocks-of-the-last-copy](G164-unreadable-blocks-of-the-last-copy.md),
+  [G165-expired-slices-starve-catch-ups](G165-expired-slices-starve-catch-ups.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

@@ -8,4 +8,7 @@
 | W108 | `volume delete --force` ended a snapshot's reader on a healthy host. | `--force` skipped the check. | It skips only hosts that are down. | `test_attached_snapshot_prevents_a_forced_deletion_only_while_its_host_is_up` |
 | G111 | After `snapshot detach`, a vhost-user guest's reads hung. | The export closed its connections, and QEMU waited to reconnect. | The export fails requests until its last client leaves, like a volume's. | `test_client_of_a_detached_snapshot_gets_errors_on_its_connection` |
 
+**G171.** An independent model tester showed that W108's fix made an unproven volume with an attached snapshot undeletable: the deletion asked for a detach, which an
+unproven record refuses. `--force` now skips the check for such a record. The test is `test_unproven_volume_with_an_attached_snapshot_is_deleted`.
+
 **What remains.** A restart of the daemon does not keep the connections of a detached snapshot.

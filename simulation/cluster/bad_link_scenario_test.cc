@@ -59,16 +59,35 @@ TEST_P(BadLinkScenarioTest, PreparedMigrationFailsIfItsDestinationCannotCommit) 
   expect_success_after_healing(Command::kMigrate);
 }
 
+// Known issue G99: a daemon answers the probe whatever its device does.
 TEST_P(BadLinkScenarioTest, MigrationDoesNotCountAMemberWhoseDeviceHangs) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   partition_hosts({spare}, {second_peer});
   first_peer->get_device().get_disk().set_hung(true);
   ASSERT_TRUE(write_block(*owner));
   ASSERT_TRUE(simulation->run_for(8s));
-  epoch = volume->record.epoch();
-  expect_refusal(Command::kMigrate);
+  simulation->get_operator().send_command(Command::kMigrate, *volume, spare->get_name());
+  ASSERT_TRUE(simulation->run_for(20s));
+  const bool is_source_serving = write_block(*owner);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_source_serving) << "G99", "G99");
   first_peer->get_device().get_disk().set_hung(false);
-  expect_success_after_healing(Command::kMigrate);
+  check_recovery_after_healing();
+}
+
+TEST_P(BadLinkScenarioTest, SwitchoverCountsAMemberThatWasReadmittedAfterThePreparation) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  partition_hosts({spare}, {owner, first_peer, second_peer});
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(8s));
+  ASSERT_TRUE(std::ranges::any_of(volume->record.members(), &proto::Member::is_excluded));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *first_peer));
+  get_fabric().heal_partitions();
+  ASSERT_TRUE(simulation->run_for(8s));
+  partition_hosts({second_peer}, {owner, first_peer, spare});
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(1s));
+  EXPECT_TRUE(run_request(*first_peer, RequestKind::kWrite, 500ms));
+  check_recovery_after_healing();
 }
 
 // Known issue G100: a new member needs a quorum of witnesses, which only the owner asks.

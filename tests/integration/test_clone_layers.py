@@ -93,3 +93,22 @@ def test_snapshot_and_clone_of_an_unproven_volume_are_salvaged(cluster, tmp_path
         assert report["may_lack_later_writes"]
         assert report["outdated_ranges"] == report["unreadable_ranges"] == []
         assert_image_equals(path, expected)
+
+
+@pytest.mark.cluster(nodes=4, replacement_delay=600)
+def test_unproven_volume_with_an_attached_snapshot_is_deleted(cluster, tmp_path):
+    volume = create_filled_guest(cluster, SIZE_BYTES, "image").volume
+    volume.wait_until_converged()
+    cluster.run("snapshot create image@v1")
+    survivor = volume.get_remote_hosts()[0]
+    cluster.run(f"snapshot attach image@v1 --host {survivor}")
+    lost_hosts = sorted(set(cluster.get_host_names()) - {survivor})
+    cluster.kill(*lost_hosts)
+    for host in lost_hosts:
+        cluster.wipe(host)
+    replace_etcd(cluster)
+    recover_metadata(cluster, started_hosts=lost_hosts)
+    with pytest.raises(CommandError, match="unproven"):
+        cluster.run(f"snapshot detach image@v1 --host {survivor}")
+    run_incomplete_salvage(volume, f"--output {tmp_path / 'image.raw'}")
+    volume.run("delete", "--force")

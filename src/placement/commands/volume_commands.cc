@@ -250,10 +250,9 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
     for (const proto::Snapshot& snapshot : record.snapshots()) {
       const absl::Status status = metadata::check_snapshot_is_detached(record, snapshot);
       const auto is_up = [this](const auto& host) { return context_.hosts.get_host(host).is_up; };
-      if (!status.ok() &&
-          (!deletion.is_forced || std::ranges::any_of(snapshot.attached_hosts(), is_up))) {
-        return done(status);
-      }
+      const bool is_detachable =
+          !record.has_missing_proof() && std::ranges::any_of(snapshot.attached_hosts(), is_up);
+      if (!status.ok() && (!deletion.is_forced || is_detachable)) return done(status);
     }
     if (deletion.attempt_count++ == kMaxDeletionAttempts) {
       return done(

@@ -49,25 +49,18 @@ void MemberProbe::call_member(int index) {
                  lifetime_.guard(handle_reply));
 }
 
-// A daemon also answers for a member whose device hangs. The owner excludes such a member.
-bool MemberProbe::is_counted(const proto::Member& member) const {
-  return has_reached(member.host()) && (goal_ == Goal::kSeal || !member.is_excluded());
-}
-
 bool MemberProbe::is_goal_met() const {
-  std::set<std::string> counted_hosts;
-  if (goal_ == Goal::kCommitWithLocalMember) counted_hosts.insert(host_.host_name);
   std::set<std::string_view> witness_hosts;
   bool has_full_member = false;
   for (const proto::Member& member : record_.members()) {
     if (!has_reached(member.host())) continue;
-    if (is_counted(member)) counted_hosts.insert(member.host());
     has_full_member |= member.role() == proto::ROLE_FULL;
     if (member.is_witness()) witness_hosts.insert(member.host());
   }
   if (!has_full_member) return false;
   if (goal_ != Goal::kSeal)
-    return std::ssize(counted_hosts) >= kCopyCount && spans_domains(host_, record_, counted_hosts);
+    return std::ssize(reached_hosts_) >= kCopyCount &&
+           spans_domains(host_, record_, reached_hosts_);
   const int silent_host_count = count_member_hosts(record_, [this](const proto::Member& member) {
     return is_possible_witness(record_, member) && !has_reached(member.host());
   });
@@ -77,7 +70,7 @@ bool MemberProbe::is_goal_met() const {
 absl::Status MemberProbe::make_timeout_error() const {
   std::set<std::string_view> silent_hosts;
   for (const proto::Member& member : record_.members()) {
-    if (!is_counted(member)) silent_hosts.insert(member.host());
+    if (!has_reached(member.host())) silent_hosts.insert(member.host());
   }
   return make_typed_error(
       absl::StatusCode::kFailedPrecondition, kMembersUnreachable,

@@ -18,7 +18,7 @@ class MemberProbe {
 
   // Each also needs a full member.
   enum class Goal : uint8_t {
-    kCommit,                 // Members on three hosts, other than excluded ones.
+    kCommit,                 // Members on three hosts.
     kCommitWithLocalMember,  // The same, with one that the record will list on this host.
     kSeal,                   // A quorum of witnesses, which can admit further members.
   };
@@ -30,7 +30,6 @@ class MemberProbe {
 
  private:
   void call_member(int index);
-  bool is_counted(const proto::Member& member) const;
   bool is_goal_met() const;
   absl::Status make_timeout_error() const;
   void finish_probe(const absl::Status& status);
