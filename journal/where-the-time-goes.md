@@ -54,3 +54,71 @@ One run of `bench.fleet`, summarized by `bench.fleet.drain_table`. The trace of 
 | The databases' write p50 and p99 in a median second: before; during | 4.6 and 11.6; 4.6 and 13.9 ms |
 
 The machines mostly waited, for remora's own throttle. There was no long tail: the last three targets had their share of the data, 1.5 to 1.7 GiB, and were throttled 86 to 99% of the time.
+
+## After the speed work: separate machines
+
+### 21 machines
+
+The same set-up and load, with one run of each variant. The first three shared one set of machines, whose stores were less evenly filled after each run.
+The last had new machines, with a median of 185 MiB/s over TCP, so its limit is 9 s.
+
+| Variant | Hosts empty, s | Data local, s | Copies to a target, MiB/s | Light guests' write p99 in a median second: before; during, ms |
+|---|---|---|---|---|
+| 50678ee7 | 257 | 159 | 5.9 | 15; 16 |
+| df3a7cb7: the first [new copy control](copy-control-by-cause.md) | 119 | 81 | 15 | 29; 24 |
+| The same at a fixed 96 MiB/s, and 2,000 writes/s | 82 | 16 | 23 | 19; 22 |
+| **67b747dc:** bursts cost at most half of the rate; [workers](copy-path.md); [the planner](drain-tail.md) | **22** | **8** | **67** | 12; 18 |
+
+The second variant had passed every test with jitter on one machine, and still spent half of its seconds at 8 MiB/s. Real delays come in bursts of up to seconds, when the
+hypervisor takes a machine's cores. In the third, most stores reached 80% and stopped, so three targets did the second half. The last row's three changes were not timed apart.
+
+| 67b747dc: seconds until | 50% | 90% | The last |
+|---|---|---|---|
+| VMs migrated | 3.0 | 4.6 | 5.1 |
+| Their data local, all 96 | 5 | 7 | 8 |
+| Targets finished | 21 | 22 | 23 |
+
+| Up to the 90%, mean of the targets | |
+|---|---|
+| CPU computing; stolen; idle | 31; 15; 54% |
+| Receiving; of that, copies | 77; 67 MiB/s |
+| The disk has a request; writes; reads | 67%; 152; 138 MiB/s |
+| Slices wait for the throttle | 70% of the samples |
+| `copy_bottleneck`: `transfer`; `network_delay`; `commit_latency`; `store_latency` | 51; 20; 13; 6% |
+| The databases' write p50 and p99 in a median second: before; during | 4.7 and 11.0; 6.2 and 16.4 ms |
+
+That is **2.5 times the limit, at 1.5 times the guests' p99**, and without a tail. What stands in the way is that p99: the control permits about that much. Cleaning also more
+than doubles the disks' writes. `transfer` is still reported in some samples in which slices wait for the throttle.
+
+### 600 hosts
+
+This is the full size in hosts, volumes and drains, but not in data or in the databases' rate. Four hosts shared each of 150 VMs, with its link and disk. Each host had a store
+of 3.5 GiB, 63% full, 48 volumes of 16 MiB and two light guests. 36 hosts on different machines were drained at once, each with a database that offered 5,000 writes/s.
+etcd and the placement service had three machines. The median link carried 166 MiB/s (66 to 443), with a round trip of 2.3 ms.
+
+**The limit is 4 s:** 81 GiB over 150 links take 3.3 s, and so do six rounds of migrations. The first batch, with b09f6d1e, took **100 s, 25 times that.**
+A second batch of 36 followed a restart of all hosts into 46bc3853. It took 135 s for the 34 drains whose driver did not fail on a command.
+
+| First batch: seconds until | 50% | 90% | The last |
+|---|---|---|---|
+| VMs migrated (1,728) | 4.2 | 7.8 | 53 |
+| Their data local | 7 | 15 | 60 |
+| Targets finished (568) | 35 | 51 | 99 |
+| Hosts empty (36) | 98 | 100 | 100 |
+
+| Up to the targets' 90%, mean of their machines | |
+|---|---|
+| CPU computing; stolen; idle | 40; 22; 38% |
+| Receiving; of that, copies to four hosts | 29; 12 MiB/s |
+| The disk has a request; writes; reads | 73%; 53; 33 MiB/s |
+| Slices wait for the throttle | 11% of the samples |
+| Light guests' write p50 and p99 in a median second: before; during | 11.5 and 33; 10.6 and 31 ms |
+| Checked reads in both batches; wrong ones | 17 million; 0 |
+
+- **The hosts waited for the control plane.** The drains needed 19,000 member changes, and the leader made 100 to 410 a second. All drains advance together, so they ended together.
+  In the second batch the leader's thread used 0.63 to 0.75 cores, and etcd committed 490 to 610 writes a second. Why steps are that slow was not traced. The pacer leaves
+  8 of 64 slots while any command runs, and one host still migrated its VMs after 53 s. Volumes of a real size would hide this: it costs about 100 s at any size.
+- **The last ones** were on slow machines. The hypervisor took three quarters of the CPU time of the last host that migrated its VMs, and of two of the last three targets'.
+- **P37, open: 34 of the 36 databases fell behind before the drain began,** most by seconds, even on machines with five idle cores. I expected P36's fix to end that, but the
+  second batch has it, and its median latency before the drain was still 1.5 s. With 256 requests in flight, a mean latency of 43 ms is the most that sustains this load. Whether slow
+  members or a volume's window exceed that is unknown. So this run has no useful figure for the databases' p99.
