@@ -46,25 +46,23 @@ void CloneReader::read(const ReadQuery& query, Completion done) {
   });
 }
 
-void CloneReader::list_inherited_blocks(BlockSet::Interval blocks,
-                                        Callback<void(BlockSet, BlockIndex)> done) {
+void CloneReader::list_inherited_blocks(BlockSet::Interval blocks, ListingCompletion done) {
+  const auto finish_listing = [this, slot = listings_.insert({blocks.begin, std::move(done)})](
+                                  IoError error, const BlockListing& merged, Bytes /*data*/) {
+    Listing listing = listings_.remove(slot);
+    if (error != IoError::kNone) return listing.done({}, listing.first_block);
+    BlockSet inherited_blocks;
+    for (const BlockRun& run : merged.runs) {
+      if (run.version != Sequence() && !run.is_zero)
+        inherited_blocks.add(run.first_block, run.first_block + run.block_count);
+    }
+    listing.done(std::move(inherited_blocks), merged.end_block);
+  };
   read_own_blocks(
       {blocks.begin, blocks.end - blocks.begin, ReadKind::kExtents},
-      [this, blocks, done = std::move(done)](IoError error, const BlockListing& listing,
-                                             Bytes /*data*/) mutable {
-        if (error != IoError::kNone) return done({}, blocks.begin);
-        parent_->add_inherited_blocks(
-            blocks.begin, listing, {},
-            [blocks, done = std::move(done)](IoError parent_error, const BlockListing& merged,
-                                             Bytes /*data*/) mutable {
-              if (parent_error != IoError::kNone) return done({}, blocks.begin);
-              BlockSet inherited_blocks;
-              for (const BlockRun& run : merged.runs) {
-                if (run.version != Sequence() && !run.is_zero)
-                  inherited_blocks.add(run.first_block, run.first_block + run.block_count);
-              }
-              done(std::move(inherited_blocks), merged.end_block);
-            });
+      [this, blocks, finish_listing](IoError error, const BlockListing& listing, Bytes /*data*/) {
+        if (error != IoError::kNone) return finish_listing(error, listing, {});
+        parent_->add_inherited_blocks(blocks.begin, listing, {}, finish_listing);
       });
 }
 
@@ -74,6 +72,10 @@ void CloneReader::remove_parent() {
   for (const auto slot : reads_.list_slots()) {
     Read read = reads_.remove(slot);
     members_.read(read.query, std::move(read.done));
+  }
+  for (const auto slot : listings_.list_slots()) {
+    Listing listing = listings_.remove(slot);
+    listing.done({}, listing.first_block);
   }
 }
 
