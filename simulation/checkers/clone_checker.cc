@@ -22,6 +22,9 @@ void inherit_content(MonitoredVolume& clone, MonitoredVolume& parent) {
 void check_ancestors(Environment& environment, VolumeMonitor& monitor) {
   for (const MonitoredVolume* volume : monitor.list_live_volumes()) {
     const proto::VolumeRecord& record = volume->record;
+    // A recovery may undo a creation that has not succeeded. The check resumes if the record
+    // returns.
+    if (volume->is_omitted && !volume->is_confirmed_clone && record.opened_epoch() == 0) continue;
     const auto is_dependent = [&](const proto::Snapshot& snapshot) {
       return snapshot.deletion_id() == 0 && (volume->snapshots.has_ancestors(snapshot.id()) ||
                                              needs_ancestors(record, snapshot.sequence()));

@@ -103,6 +103,7 @@ void VolumeMonitor::handle_recovery(bool is_partial) {
   for (MonitoredVolume* volume : list_live_volumes()) {
     if (read_key(*volume).revision != 0) continue;
     volume->is_rolled_back = true;
+    volume->is_omitted = true;
     if (is_partial) continue;
     if (volume->durability.get_commit_point() != Sequence()) {
       environment_.report_violation("volume not recovered: volume={}", volume->record.name());
@@ -167,6 +168,7 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
     if (next.has_lineage())
       inherit_content(*volume, get_volume(VolumeId(next.lineage().ancestors(0).volume_id())));
   }
+  volume->is_omitted = false;
   if (!metadata::is_data_proven(next)) {
     volume->is_rolled_back = true;
     return;

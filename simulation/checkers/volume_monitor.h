@@ -35,6 +35,8 @@ struct MonitoredVolume {
   bool is_rolled_back = false;  // etcd has an older record than `record`, or none.
   uint64_t max_size_bytes = 0;  // Above the record's size if a recovery has undone a resize.
   bool is_unrecoverable = false;
+  bool is_omitted = false;          // A recovery that lacked hosts has not rebuilt the record.
+  bool is_confirmed_clone = false;  // Its `volume clone` has succeeded.
   ConfirmedChanges confirmed;
   DataChecker data;
   WitnessChecker witnesses;

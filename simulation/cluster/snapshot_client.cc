@@ -190,6 +190,7 @@ std::string SnapshotClient::create_clone(const MonitoredVolume& parent,
   request.set_size_bytes(parent.record.size_bytes());
   call_leader(rpc::kCloneVolume, request, [=, this](const proto::VolumeStatus& status) {
     MonitoredVolume& clone = cluster_.monitor.get_volume(status.name());
+    clone.is_confirmed_clone = true;
     // The checkers take the clone's initial content from the parent that its record names.
     const auto& ancestors = clone.record.lineage().ancestors();
     const bool has_parent = !ancestors.empty() && ancestors[0].snapshot_id() == snapshot.id();

@@ -155,6 +155,47 @@ TEST_F(DependentsRebuildTest, DigestThatLagsOneCloneOrAnIntactEtcdMarksNothing) 
   EXPECT_EQ(rebuild_missing_digest(), 0);
 }
 
+TEST_F(DependentsRebuildTest, DeletesAnUnopenedCloneOnlyAfterTheDeletionOfItsParent) {
+  proto::VersionedRecord clone = make_clone(2);
+  clone.mutable_record()->mutable_lineage()->mutable_ancestors(0)->set_volume_id(1);
+  clone.mutable_record()->set_epoch(0);
+  clone.mutable_record()->set_opened_epoch(0);
+  clone.mutable_record()->clear_attachment();
+  for (const int host_index : {3, 4}) add_replica(host_index, clone).set_commit_point(0);
+  proto::VersionedRecord parent = make_parent(0);
+  add_replicas(parent);
+  const auto is_clone_restored = [&] {
+    rebuild();
+    return result.values.contains(metadata::get_volume_key(VolumeId(2)));
+  };
+  EXPECT_TRUE(is_clone_restored());
+
+  parent.set_revision(11);
+  parent.mutable_record()->set_snapshots_version(1);
+  parent.mutable_record()->mutable_snapshots(0)->set_deletion_id(1);
+  add_keys(etcd, parent);
+  EXPECT_FALSE(is_clone_restored());
+  parent.mutable_record()->clear_snapshots();
+  add_keys(etcd, parent);
+  EXPECT_FALSE(is_clone_restored());
+  EXPECT_TRUE(has_tombstone(2, 3));
+
+  etcd.clear();
+  const Transaction::Put deletion = metadata::make_deletion_put(VolumeId(1), 12);
+  etcd[deletion.key] = {deletion.key, deletion.value, 12};
+  EXPECT_FALSE(is_clone_restored());
+  add_keys(etcd, clone);
+  EXPECT_TRUE(is_clone_restored());
+
+  etcd.erase(metadata::get_volume_key(VolumeId(2)));
+  clone.set_revision(13);
+  clone.mutable_record()->set_epoch(1);
+  clone.mutable_record()->set_opened_epoch(1);
+  add_replica(2, clone);
+  EXPECT_TRUE(is_clone_restored());
+  EXPECT_FALSE(has_tombstone(2, 3));
+}
+
 TEST_F(DependentsRebuildTest, RolledBackEtcdDoesNotAccountForALaterClone) {
   add_keys(etcd, make_parent(2));
   add_replicas(make_parent(2U | 4U));

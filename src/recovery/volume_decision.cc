@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "metadata/clones.h"
 #include "metadata/dependents.h"
 #include "metadata/generation.h"
 #include "metadata/keys.h"
+#include "metadata/snapshots.h"
 #include "metadata/volume_records.h"
 #include "replication/record/record_changes.h"
 
@@ -64,6 +66,30 @@ VolumeDecision::Outcome decide_volume_without_replicas(const RecoveryFacts& fact
   }
   if (!is_dropped) return kRestored;
   return is_proven ? kDeleted : kOmitted;
+}
+
+// Three unsurveyed members may have served the volume since a recovery that lacked its deletion. A
+// single one may complete the proof that the members have refused it.
+bool is_deletion_final(const RecoveryFacts& facts, const proto::VolumeRecord& record) {
+  return count_unsurveyed_hosts(facts, record) <
+         (metadata::has_dependents(record) ? 1 : kCopyCount);
+}
+
+// A failed `volume clone` can leave replicas that an earlier recovery has not surveyed, and no
+// digest that protects their parent. Such a clone has no data, and is unreadable without its
+// parent.
+bool is_unopened_clone_of_deleted_parent(const RecoveryFacts& facts,
+                                         const proto::VolumeRecord& record) {
+  const proto::Ancestor* parent = metadata::find_required_parent(record);
+  if (parent == nullptr || record.opened_epoch() != 0 || is_in_etcd(facts, record)) return false;
+  const VolumeId parent_id(parent->volume_id());
+  const bool is_deleted = facts.deletions.contains(parent_id);
+  if (!facts.volumes.contains(parent_id)) return is_deleted && !facts.scope.may_lack_volumes();
+  const proto::VersionedRecord& source = facts.volumes.at(parent_id).get_newest_copy();
+  if (is_deleted) return is_deletion_final(facts, source.record());
+  if (!source.has_record() || facts.scope.find_missing_data_proof(source)) return false;
+  const proto::Snapshot* snapshot = metadata::find_snapshot(source.record(), parent->snapshot_id());
+  return snapshot == nullptr || snapshot->deletion_id() != 0;
 }
 
 // A removal waits until three hosts have stored the record before it, so the newest record lacks at
@@ -147,12 +173,13 @@ VolumeDecision decide_volume(const RecoveryFacts& facts, const Remains& volume,
     decision.outcome = kUnknown;
   } else if (facts.deletions.contains(VolumeId(record.id()))) {
     decision.outcome = kDeleted;
-    // Three unsurveyed members may have served it since a recovery that lacked the deletion. A
-    // single one may complete the proof that the members have refused it.
-    if (count_unsurveyed_hosts(facts, record) < (metadata::has_dependents(record) ? 1 : kCopyCount))
-      decision.obsolete_replicas = volume.get_replicas();
+    if (is_deletion_final(facts, record)) decision.obsolete_replicas = volume.get_replicas();
   } else if (volume.get_replicas().empty()) {
     decision.outcome = decide_volume_without_replicas(facts, record, !missing_proof, is_name_used);
+  }
+  if (decision.outcome == kRestored && is_unopened_clone_of_deleted_parent(facts, record)) {
+    decision.outcome = missing_proof ? kOmitted : kDeleted;
+    if (!missing_proof) decision.obsolete_replicas = volume.get_replicas();
   }
   if (decision.outcome != kRestored) return decision;
 

@@ -1,7 +1,8 @@
 // Decides what a recovery does with one volume. Performs no I/O.
 //
 // A replica gets a tombstone only because of a recorded deletion of its volume, or of a proven
-// record that omits it. The absence of replicas deletes no other replica.
+// record that omits it, or if its volume is a provenly unopened clone of a deleted snapshot. The
+// absence of replicas deletes no other replica.
 #pragma once
 
 #include <vector>
