@@ -106,6 +106,21 @@ TEST_F(RebuildTest, TakesTheNewestRecordAndDeletesOnlyTheReplicasThatItOmits) {
   EXPECT_FALSE(has_tombstone(1, 1));
 }
 
+TEST_F(RebuildTest, IgnoresAGuestClaimWhileTheStoredRecordIsImporting) {
+  proto::VersionedRecord copy = make_record(1, 10);
+  proto::VolumeRecord claim = copy.record();
+  claim.set_epoch(2);
+  claim.set_is_forced(true);
+  claim.mutable_attachment()->set_id(8);
+  *copy.mutable_claim() = claim;
+  copy.mutable_record()->set_is_importing(true);
+  copy.mutable_record()->mutable_attachment()->set_transfer_id(3);
+  add_replicas(copy);
+  rebuild();
+  EXPECT_TRUE(get_record(1).is_importing());
+  EXPECT_EQ(get_record(1).attachment().id(), 7);
+}
+
 // Volume 1 is a parent. Its clones have the ids 2, 4 and 8.
 class DependentsRebuildTest : public RebuildTest {
  protected:

@@ -47,6 +47,11 @@ void apply_claim(proto::VolumeRecord& record, const proto::VolumeRecord& claim) 
       !claim.is_forced() && claim.attachment().id() == claim.successor().attachment().id();
   if (is_successor) *record.mutable_successor() = claim.successor();
   if (!is_successor && !claim.is_forced()) return;  // The owner's, which a detach has ended.
+  // The members lack the end of an import or rollback, and the claim may stem from an older record.
+  if (record.is_importing() && !claim.attachment().is_internal() &&
+      claim.attachment().transfer_id() == 0) {
+    return add_fence(record, claim.fence());
+  }
   REMORA_CHECK(claim_epoch(record, claim.attachment(),
                            is_successor ? ClaimKind::kRecovery : ClaimKind::kForcedAttach)
                    .ok());
