@@ -244,7 +244,7 @@ SequenceSet DurabilityChecker::get_held_sequences(const Holdings& holdings, uint
 }
 
 std::optional<std::pair<uint64_t, Sequence>> DurabilityChecker::find_missing_copy(
-    const std::map<ReplicaId, std::string>& hosts) {
+    const std::map<ReplicaId, std::string>& hosts, size_t copy_count) {
   for (uint64_t chunk = 0; chunk < get_chunk_count(record_.size_bytes()); ++chunk) {
     std::map<std::string_view, SequenceSet> held_by_host;
     for (const auto& [id, host] : hosts)
@@ -255,10 +255,18 @@ std::optional<std::pair<uint64_t, Sequence>> DurabilityChecker::find_missing_cop
         copies[i].add(intersect_sets(copies[i - 1], held));
       copies[0].add(held);
     }
-    const Sequence missing = copies.back().find_first_missing(Sequence(1));
+    const Sequence missing = copies.at(copy_count - 1).find_first_missing(Sequence(1));
     if (missing <= commit_point_) return std::pair(chunk, missing);
   }
   return std::nullopt;
+}
+
+bool DurabilityChecker::has_copy_outside(const std::set<std::string>& hosts) {
+  std::map<ReplicaId, std::string> other_hosts;
+  for (const proto::Member& member : record_.members()) {
+    if (!hosts.contains(member.host())) other_hosts.emplace(member.replica_id(), member.host());
+  }
+  return !find_missing_copy(other_hosts, 1);
 }
 
 void DurabilityChecker::check_copy_count(std::string_view cause) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/interval_set.h"
@@ -70,6 +71,8 @@ class DurabilityChecker {
     inherited_sectors_ = std::move(sectors);
   }
   const std::map<uint64_t, WriteId>& get_inherited_sectors() const { return inherited_sectors_; }
+  // Returns whether each committed sequence has a copy on a host that is not in `hosts`.
+  bool has_copy_outside(const std::set<std::string>& hosts);
   Sequence get_commit_point() const { return commit_point_; }
   // Returns when `sequence` was first seen to be committed, or the highest time.
   Tick find_commit_time(Sequence sequence) const;
@@ -89,9 +92,9 @@ class DurabilityChecker {
   std::string get_domain(const std::string& host) const;
   bool is_durable(const RecordHeader& header, ChunkIndex chunk);
   Sequence find_durable_record(const GuestRequest& request, uint64_t sector_index);
-  // Returns the first chunk and committed sequence of which `hosts` lack three copies.
+  // Returns the first chunk and committed sequence of which `hosts` lack `copy_count` copies.
   std::optional<std::pair<uint64_t, Sequence>> find_missing_copy(
-      const std::map<ReplicaId, std::string>& hosts);
+      const std::map<ReplicaId, std::string>& hosts, size_t copy_count = kCopyCount);
   void check_copy_count(std::string_view cause);
 
   Environment& environment_;

@@ -34,6 +34,7 @@ struct Environment {
   KeyValueService etcd{scheduler};
   uint64_t last_tick = 0;               // A logical clock for the checkers.
   std::set<std::string> damaged_hosts;  // A fault has destroyed or rolled back one of their stores.
+  std::string rolled_back_host;  // The one of those whose damage may go undetected, or empty.
   std::map<std::string, std::string> host_domains;
   Counters counters;
   std::string violation;

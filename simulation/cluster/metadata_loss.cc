@@ -169,8 +169,27 @@ void MetadataLoss::restore_backup(const KeyValueService::Backup& backup) {
   environment_.etcd.restore_backup(backup);
 }
 
+bool MetadataLoss::would_abandon_last_copy() {
+  if (environment_.rolled_back_host.empty() || absent_hosts_.empty()) return false;
+  std::set<std::string> lost_hosts = environment_.damaged_hosts;
+  lost_hosts.insert(absent_hosts_.begin(), absent_hosts_.end());
+  std::set<std::string> detectably_lost_hosts = lost_hosts;
+  detectably_lost_hosts.erase(environment_.rolled_back_host);
+  return std::ranges::any_of(cluster_.monitor.list_live_volumes(), [&](MonitoredVolume* volume) {
+    return !volume->durability.has_copy_outside(lost_hosts) &&
+           volume->durability.has_copy_outside(detectably_lost_hosts);
+  });
+}
+
 void MetadataLoss::create_recovery() {
   is_pending_ = true;
+  // `--lost` ends a takeover's wait, so it would be the third loss that docs/guarantees.md
+  // excludes.
+  if (would_abandon_last_copy()) {
+    ++environment_.counters["host: started before a recovery to keep a last copy"];
+    for (const std::string& host : std::exchange(absent_hosts_, {}))
+      cluster_.get_host(host).set_absent(false);
+  }
   recovery::RecoveryOptions options{.backup = metadata_backup_};
   options.declarations = {.lost_hosts = absent_hosts_, .accepted_volumes = accepted_volumes_};
   for (const auto& host : cluster_.hosts) {

@@ -38,6 +38,8 @@ class MetadataLoss {
   bool is_pending() const { return is_pending_; }
 
  private:
+  // True if `--lost` for the absent hosts would leave a write only to the rolled-back store.
+  bool would_abandon_last_copy();
   void create_recovery();
   void back_up_metadata();
   void schedule_absences(Duration loss_delay);

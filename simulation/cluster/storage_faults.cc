@@ -19,10 +19,12 @@ bool StorageFaults::inject_fault(Fault fault, Host& host) {
   }
   // A corrupt store is formatted only while two other copies answer, so it counts twice.
   const int weight = fault == Fault::kCorruptMap ? kMaxDestructiveFaults : 1;
+  const bool had_rollback = has_rollback_;
   if (destructive_fault_count_ + weight > kMaxDestructiveFaults ||
       !destroy_copies(fault, host, device))
     return false;
   destructive_fault_count_ += weight;
+  if (has_rollback_ != had_rollback) cluster_.environment.rolled_back_host = host.get_name();
   for (const auto& each : host.get_devices()) {
     if (each.get() == &device || fault == Fault::kHostLoss) each->mark_damaged();
   }

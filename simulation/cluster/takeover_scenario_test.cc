@@ -142,6 +142,25 @@ TEST_P(TakeoverScenarioTest, ThreeRestartedMembersDoNotOutvoteAnAbsentSpare) {
   check_recovery_after_healing();
 }
 
+TEST_P(TakeoverScenarioTest, OperatorDoesNotDeclareTheLastCopiesOfARolledBackWriteLost) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  StorageSnapshot snapshot = prepare_rollback(*owner);
+  cluster->environment.rolled_back_host = owner->get_name();
+  for (Host* host : {second_peer, second_spare}) host->get_process().crash();
+  ASSERT_TRUE(write_block(*owner));
+  for (Host* host : {first_peer, spare}) host->set_absent(true);
+  restore_backup({});
+  restart_from_snapshot(*owner, std::move(snapshot));
+  for (Host* host : {second_peer, second_spare}) host->start_daemon();
+  ASSERT_TRUE(simulation->get_metadata_loss().run_partial_recovery(
+      {first_peer->get_name(), spare->get_name()}));
+  ASSERT_TRUE(simulation->run_for(20s));
+  EXPECT_GE(Sequence(volume->record.last_end()), volume->durability.get_commit_point());
+  for (Host* host : {first_peer, spare}) host->set_absent(false);
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  check_recovery_after_healing();
+}
+
 TEST_P(TakeoverScenarioTest, TakeoverAfterAPowerLossWaitsForADeadHostUntilItsRemoval) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
   ASSERT_NO_FATAL_FAILURE(cut_power_and_lose_first_peer());
