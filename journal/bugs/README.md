@@ -102,7 +102,8 @@ G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and
   [L97-operators-clone-snapshot](L97-operators-clone-snapshot.md), [L98-unconfirmed-cinder-snapshot](L98-unconfirmed-cinder-snapshot.md),
   [L103-memory-snapshot-restored](L103-memory-snapshot-restored.md), [L104-hot-plug-beside-a-running-source](L104-hot-plug-beside-a-running-source.md),
   [L105-start-adopts-a-connected-client](L105-start-adopts-a-connected-client.md), [L106-abort-of-an-unrecorded-migration](L106-abort-of-an-unrecorded-migration.md),
-  [L107-L108-superseded-receive](L107-L108-superseded-receive.md).
+  [L107-L108-superseded-receive](L107-L108-superseded-receive.md),
+  [L119-recovery-restores-a-failed-clone-without-its-parent](L119-recovery-restores-a-failed-clone-without-its-parent.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -230,7 +231,7 @@ G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and
   [G158-G159-rollback-refused-although-it-fits](G158-G159-rollback-refused-although-it-fits.md),
   [G160-G161-remaining-refusals-of-a-rollback](G160-G161-remaining-refusals-of-a-rollback.md), [G163-cancelled-slices](G163-cancelled-slices.md),
   [G164-unreadable-blocks-of-the-last-copy](G164-unreadable-blocks-of-the-last-copy.md),
-  [G165-expired-slices-starve-catch-ups](G165-expired-slices-starve-catch-ups.md).
+  [G165-expired-slices-starve-catch-ups](G165-expired-slices-starve-catch-ups.md), [G175-flatten-stalls-after-a-migration](G175-flatten-stalls-after-a-migration.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
@@ -248,4 +249,5 @@ G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and
   [N24-opening-without-a-reserve](N24-opening-without-a-reserve.md), [N33-late-start-failure](N33-late-start-failure.md),
   [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md), [N47-revoked-server-certificate](N47-revoked-server-certificate.md),
   [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md), [guest-memory-file-refused](guest-memory-file-refused.md),
-  [replies-on-a-hung-device](replies-on-a-hung-device.md).
+  [recovery-aborts-at-a-claim-during-an-import](recovery-aborts-at-a-claim-during-an-import.md), [replies-on-a-hung-device](replies-on-a-hung-device.md),
+  [simulator-lost-hosts-beside-a-rollback](simulator-lost-hosts-beside-a-rollback.md).
