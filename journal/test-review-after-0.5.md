@@ -41,3 +41,20 @@ Each of these has since been changed as proposed, except that the new limits sti
 
 The added text and code name no working directory, tool or step of the development process. `duplicates` reports nine pairs, all alike only in shape.
 By reading: `roll_back_snapshot_and_clone()` in `clone_scenario_test.cc` repeats the new `roll_back_clone()`, and could call it.
+
+## The changes that came with the speed work
+
+A model reviewer who had written none of them read each changed test, checker and mutation after 50678ee7.
+
+| Test | Verdict |
+|---|---|
+| `FailoverTest` | Weaker: it also ignored removals of unannounced members. Restored. |
+| `MigrationPauseTest` | Its relaxed bound accepted a third serial sync. The shortest of six starts must again have exactly three round trips and two syncs. |
+| Those of log shedding and of the send offload | Deleted with their mechanisms. The cases of loss and of order remain. |
+| L86's tests, and the simulator's `WaitResolver` | They run `attach --force`, which is that fix's documented cost. |
+| The copy throttle's two tests of overload | Reversed on purpose: they had asserted P20. |
+| `previous_release.py` | Sound. |
+
+A second reader checked two later changes of the simulator. The exemption in `check_ancestors()` covers only a clone whose command never succeeded, that was never opened, and
+while a recovery omits it. [The operator's restraint with `--lost`](bugs/simulator-lost-hosts-beside-a-rollback.md) keeps a run within the documented two losses. Neither has a ceiling on how
+often it applies, and L119's new rule has no mutation.
