@@ -1,6 +1,6 @@
 # The figures of release 0.5.0
 
-[docs/performance.md](../docs/performance.md) has the results. Each commit ran on its own 32-core AMD EPYC VM with Linux 6.18.
+[docs/performance.md](../docs/performance.md) has those that no later figure replaces. Each commit ran on its own 32-core AMD EPYC VM with Linux 6.18.
 Release 0.4.1 is fafb015 with the patch for a cold map, and the baseline is 552f9550. One generator drove all builds of a sitting.
 
 | Commit | Rows |
@@ -32,6 +32,130 @@ Release 0.4.1 is fafb015 with the patch for a cold map, and the baseline is 552f
   a request for metrics with status 503. Eight databases did not finish in 97 s. Whether steal alone caused these three is unknown. The comparison with Ceph and the peaks are from that period.
 - A drain of `small` on thin stores on the disk did not finish in 119 s, set-up included, with 0.1 cores of steal. On preallocated stores it took 53 s.
 - With 64 hosts, the p99 before the drains is 22 ms, where 0.4 had 1.1 to 2.0 on another VM.
+
+## Labels
+
+Only `real` on shared cores and the four shapes were measured on the release's code. Other figures without a label of their own are from a **late build**,
+in which open loops did not yet poll on an idle host, and a host counted as busy from 40% of its cores instead of 50%. Times are in ms unless stated.
+*Modelled* is the rig, and *disturbed* means 0.3 to 6.7 cores of steal. *Development* is a development build, mostly on a busy machine.
+
+## The shape `real` in 0.5.0
+
+A database sends 20,000 writes/s and 5,000 reads/s over NBD while its host is drained. The stores are 80% full and aged, the map
+is uncached, and guests keep every shared core half busy. All figures are modelled, and across the drain unless stated.
+
+```sh
+sudo /usr/bin/python3 -m bench.real --output-directory results --build build/release --build ../0.4.1/build/release
+```
+
+| | Shared cores | `--reserved-cores 3` | 0.4.1, shared cores |
+|---|---|---|---|
+| **Write p99** | **1.0 and 1.4** | **0.70 (0.65 to 0.74)** | **7,520 (5,340 to 10,300)** |
+| The floor's p99 | 0.17 and 0.21 | 0.19 (0.15 to 0.19) | 0.21 (0.18 to 0.23) |
+| Ratio to the floor | 6.1 and 6.6 | 3.9 (3.6 to 4.2) | 40,600 (25,500 to 45,000) |
+| Write p99 before | 0.83 and 1.4 | 0.43 (0.42 to 0.52) | 66 (57 to 67) |
+| Write p50 | 0.48 and 0.52 | 0.25 (0.24 to 0.26) | 2,570 (1,140 to 3,420) |
+| Write p99.9 | 1.7 and 3.7 | 2.3 (2.2 to 2.3) | 7,720 (5,700 to 10,400) |
+| Longest write | 3.5 and 9.8 | 7.2 (6.3 to 8.4) | 7,720 (5,730 to 10,400) |
+| Worst one-second p99 | 1.3 and 7.9 | 2.7 (1.9 to 3.8) | 7,720 (5,730 to 10,400) |
+| Completed writes/s | 20,000 | 20,000 | 17,600 (17,200 to 18,500) |
+| Read p99 | 1.5 and 1.9 | 1.0 (0.97 to 1.1) | 7,550 (5,400 to 10,300) |
+| Read p99 once local | 0.79 and 0.85 | 0.64 (0.64 to 0.65) | 8,520 (6,880 to 11,300) |
+| Neighbours' write p99, on the worse host | 0.91 and 1.6 | 0.80 (0.79 to 0.81) | 8.2 (7.7 to 8.4) |
+| Longest pause | 2.9 and 9.3 | 2.3 (1.7 to 2.7) | 57 (46 to 71) |
+| Time until reads are local, s | 36 and 39 | 32 (25 to 32) | 74 (64 to 75) |
+| Copy, MiB/s | 67 and 75 | 84 (83 to 109) | 35 (34 to 40) |
+| CPU per write before, three hosts, polling included, µs | 210 and 215 | 271 (270 to 272) | 373 (367 to 375) |
+| Cores, all daemons | 6.3 and 6.6 | 11 | 11 |
+
+The device's synced write takes 23 µs, and the round trip 21 µs. The columns are from different VMs of one type. Between the two runs of the first column,
+0.4.1 had a p99 of 5,100. Three runs of the late build had 1.1 (0.93 to 1.3), and the second column is from that build too.
+Uniform writes and vhost-user-blk have no full-size figure.
+
+## Drains on idle cores
+
+```sh
+/usr/bin/python3 -m bench.shapes --directory /dev/shm --output-directory results --drain-arguments='--mode first-write --warm-up 2'
+```
+
+On tmpfs. Each database sends 20,000 writes/s. The rows of 0.4.1 are from other VMs of the same type; beside 0.5.0, its `small` had 0.60 ms.
+**`busy` has regressed.** The probable cause is that its drain uses half of the cores, so that the I/O threads get
+[real-time priority](../docs/cores.md#shared-cores) beside idle ones. [The journal](closed-loop-polling.md) has the evidence.
+
+| Shape | Release | Write p99 before | **Across the drain** | Read p99 across it | Longest pause | Until all are local, s |
+|---|---|---|---|---|---|---|
+| `small` | 0.5.0 | 0.29 (0.27 to 0.37) | **0.74 (0.68 to 1.2)** | 0.65 (0.51 to 1.2) | 2.3 (2.0 to 3.1) | 2.8 (2.6 to 3.3) |
+| | 0.4.1 | 0.35 (0.31 to 0.37) | 0.66 (0.63 to 0.75) | 0.69 (0.65 to 0.79) | 3.4 (2.4 to 3.4) | 3.4 (2.4 to 3.4) |
+| | [The baseline](baseline.md) | 3.6 (3.5 to 3.6) | 3.0 (3.0 to 3.3) | 4.1 (4.0 to 4.1) | 2.4 (2.4 to 7.0) | 12 (11 to 13) |
+| `large` | 0.5.0 | 0.28 and 0.28 | **0.74 and 0.86** | 0.74 and 0.89 | 2.4 and 2.6 | 4.4 and 5.3 |
+| | 0.4.1 | 0.46 (0.44 to 0.49) | 0.66 (0.56 to 0.74) | 0.79 (0.62 to 0.93) | 2.8 (2.7 to 3.4) | 3.1 (2.7 to 4.0) |
+| `host` | 0.5.0 | 0.56 | **0.93** | 0.87 | 7.3 | 17 |
+| | 0.4.1 | 1.2 (0.92 to 1.5) | 0.90 (0.85 to 1.1) | 0.81 (0.77 to 1.1) | 8.4 (7.3 to 8.4) | 19 (18 to 19) |
+| `busy` | 0.5.0 | 1.0 | **29** | 28 | 14 | 120 |
+| | 0.4.1 | 2.0 and 2.2 | 2.2 and 3.9 | 2.0 and 2.0 | 6.6 and 16 | 36 and 36 |
+
+## Targets
+
+| Measure | Target | Result | Basis | Verdict |
+|---|---|---|---|---|
+| **Latency and CPU** | | | | |
+| `real`, shared cores: write p99 | Under 1 | 1.0 and 1.4 | Modelled | Missed |
+| `real`, three reserved cores: write p99; p99.9 | 0.5; 1 | 0.70 (0.65 to 0.74); 2.3 (2.2 to 2.3) | Modelled | Missed |
+| Reads once local, p99: shared; reserved | 1; 0.5 | 0.79 and 0.85; 0.64 (0.64 to 0.65) | Modelled | Met; missed |
+| Neighbours' write p99: shared; reserved | 1; 0.5 | 0.91 and 1.6; 0.80 (0.79 to 0.81) | Modelled | Missed |
+| CPU per write at 20,000/s, three hosts, shared cores | 60 µs | 210 and 215 µs | Modelled | Missed |
+| A host with 1,000 requests/s: NBD; vhost-user-blk | 0.1 cores | 0.37; 0.33 with ten guests. A development build had 0.18. | tmpfs, disturbed | Missed |
+| Eight databases on a drained host: write p99 | Under 1 | The run timed out. Four, in `busy`, have 29 on the release. | tmpfs, disturbed | Missed |
+| One host's 4 KiB writes/s: NBD; vhost-user-blk | 700,000 | 198,000; 75,000 | tmpfs, disturbed | Missed |
+| One host's 4 KiB reads/s: NBD; vhost-user-blk | 1,500,000 | 469,000; 120,000 | tmpfs, disturbed | Missed |
+| One volume's 4 KiB writes/s: NBD; vhost-user-blk | 500,000 | 54,000; 158,000. A development build had 171,000. | tmpfs, disturbed | Missed |
+| One volume's 1 MiB reads: NBD; vhost-user-blk | 5 GiB/s | 1.3; 2.2 GiB/s | tmpfs, disturbed | Missed |
+| One shared disk, write p99 across a drain: preallocated; thin | 1.5 times the floor | 5.0, or 3.3 times the floor; the thin run did not end in 2 minutes | Disk, `small` without aging | Missed |
+| **A store that is 80% full and aged, with a cold map** | | | | |
+| Uniform writes at 20,000/s: p99; p99.9 | 1.25 times a fresh store's | 2.1; 4.1, or 1.3; 1.5 times | Modelled | Missed |
+| The same at 88% | No collapse | p99 1.8 and 3.3, at 6,000/s | Modelled, development | Met at that rate |
+| Peak writes/s over a fresh store's | 0.6 | 0.68 (48,800 over 71,600) | Modelled; the rig limits both | Met |
+| Peak random reads/s over a fresh store's | 0.7 | 0.69 (88,400 over 128,000) | Modelled | Missed |
+| Device reads for a cold 4 KiB read | 2 | 1.9 | Modelled | Met |
+| Map CPU per write and replica | 20 µs | 5.7 µs | Modelled | Met |
+| Device bytes per guest byte: Zipf; uniform | 2; 3.7 | 1.5; 1.5 | Modelled | Met |
+| Device requests per MiB of a copy | 16 | 255 | tmpfs, development | Missed |
+| Time degraded after a 5 s outage at peak | 5 s | 7.2 s | tmpfs, development | Missed |
+| Remote reads beside a complete local copy | Under 1% | At most 0.12% | Modelled | Met |
+| A host with 29 TiB: memory; restart after a power loss | 12 GiB; 5 s | [8.2 GiB; 3.0 to 3.7 s](../docs/store.md) | Development; a disk that discards data, and caches at their computed limits | Met |
+| Map CPU per write with 45 and with 450 GiB | No growth | 7.8 (6.6 to 7.9); 10.4 (9.9 to 10.6) µs | The same disk, development | Missed: it grows until no two pages share a read |
+| **Copies** | | | | |
+| Into an idle host, over 25 Gbit/s | 90% of the link | | | Not measured |
+| Into an idle host with four devices | 6 GiB/s | One device: 1.2 GiB/s | tmpfs | Not measured |
+| CPU per GiB, all hosts | 1.5 s | 3.6 s | tmpfs | Missed |
+| The database's relocation in `real`; its p99 over that before | 1 GiB/s; 1.25 | 67 and 75 MiB/s; 0.99 and 1.2 | Modelled | Missed; met |
+| On a link that guests load to 80%: p99 over that before | 1.5 | 2.9, and the drain ends. A device at 80% was not measured. | Modelled, development | Missed |
+| Local reads in the first second, after 3 s of preparation | 95% | 100% with hot chunks, once all 2 GiB were copied. At 100 MiB/s, a development build had 85 and 90%, and 63% with scattered hot blocks. | tmpfs | Met only if the copy ends in time |
+| Write p99 after a move to a distant zone | As before | [14 after, 15 before](../docs/zones.md#measured), with round trips of 2 ms within a zone and 5 ms between zones | Separate machines, development, 2,000 writes/s | Met |
+| Longest pause between zones at 5 ms, in every mode | 50 | First write: 27 | Modelled, development | Other modes not measured |
+| Four hosts of 64 drained at once: p99 over that before | 1.5 | 32 over 22. Before a drain, 0.4 had [1.1 to 2.0](../docs/scale.md). | tmpfs | Missed: the ratio is 1.5 only because the p99 before is worse |
+| **Faults** | | | | |
+| A migration's destination cannot reach the members | The guest continues | The migration fails before the source releases | Simulated, and tests | Met |
+| One volume fills its stores | Others never wait | Another volume's longest overwrite: 17 on stores of 1 GiB, 134 on 256 MiB | tmpfs, development | Missed; see [space](../docs/space.md) |
+| Writers saturate a link of 1 Gbit/s: a neighbour's write p99; pause | 18; 50 | 12 to 14; 21 to 33 | tmpfs, development, three runs | Met |
+| The same at 50 Mbit/s: pause | 50 | 68 | tmpfs, development | Missed |
+| 1% packet loss: pauses under 50 ms | 99% | All 200; the longest 7.1 | tmpfs, development | Met |
+| 0.1% packet loss: write p99.9 | 5 | 1.7 and 2.2 | tmpfs | Met |
+| The owner loses its links to one; to two members: longest write | 100 | 5.6; 4.7 | tmpfs | Met |
+| A migration during a 500 GiB discard: pause | 50 | 6 to 25 in five migrations | Development | Met |
+| The same with an I/O limit, or copies on one disk | 50 | Can exceed it | Known issue | Missed |
+| A daemon crashes with guest memory mapped: stall | 1 s | 0.30 s (0.27 to 0.31) with one guest of 6 GiB | tmpfs, development | Met; 48 guests not measured |
+| A member or its disk fails in `busy`: longest request; p99 over that before | 10; 1.5 | Without a fault, the longest write is already 174 | tmpfs | Missed; faults not measured |
+| A host dies with 48 VMs | A destination for each | `host fence` prints them | Tests | Met |
+| **Snapshots and clones** | | | | |
+| `snapshot create` at 1 GiB; at 16 TiB | 100 | 18; 17 | tmpfs, median of 20 | Met |
+| `volume clone` at 1 GiB; at 16 TiB | 100 | 28; 29 | tmpfs, median of 20 | Met |
+| Longest write during a snapshot, at 20,000/s | 2 | 2.6, and at most 4.7; 2.0 without a snapshot | tmpfs, median of 20 | Missed |
+| A drain with 32 snapshots, over one without: write p99; read p99 | 1.1 | 2.4; 2.4 ms with them. The run without them was disturbed: 13; 9.1 ms. | tmpfs | Not measured |
+| Volumes without snapshots | No cost | Not isolated from the release's other changes | | Not measured |
+| 48 clones read their image on one host: transfers of each block | About 1 | 1.0 | tmpfs | Met |
+| 1,000 clones boot on 64 hosts | The parent is no bottleneck | By arithmetic its three hosts are one, for about 5 s | | Not measured |
+| Incremental send; rollback, of 8 and of 73 MiB in 16 TiB | Follows the changes | 90 and 300; 200 and 1,200 | tmpfs, development | Met |
 
 ## Earlier figures
 

@@ -122,3 +122,33 @@ A second batch of 36 followed a restart of all hosts into 46bc3853. It took 135 
 - **P37, open: 34 of the 36 databases fell behind before the drain began,** most by seconds, even on machines with five idle cores. I expected P36's fix to end that, but the
   second batch has it, and its median latency before the drain was still 1.5 s. With 256 requests in flight, a mean latency of 43 ms is the most that sustains this load. Whether slow
   members or a volume's window exceed that is unknown. So this run has no useful figure for the databases' p99.
+
+## After the speed work: the rig
+
+6ac09603, with the same method on another isolated VM. Three runs, of which one had 0.7 cores of steal; its figures are in parentheses.
+One run of 50678ee7 between them had a p99 of 0.94 ms and took 38 s.
+
+| Measure | Result | Limit, and how it is counted |
+|---|---|---|
+| Write p50 across the drain | 0.47 to 0.48 ms (0.66) | |
+| Write p99 before; across the drain | 0.65 to 0.79; **0.93 to 0.97 ms** (1.9; 2.5) | 0.21 to 0.25 (0.31): the floor probe of the same runs |
+| The database's pause | 2.3 to 2.7 ms (3.7) | |
+| Its data is local after | **8.6 to 9.9 s**, at 297 to 344 MiB/s | 1.1 s: 3 GiB over the link's 2,800 MiB/s |
+| The volume's thread computes or polls; its send workers | 0.91 to 0.93; under 0.06 cores | |
+| Each store's thread computes or polls | 0.78 to 0.92 cores | |
+| An I/O thread waits for a core | At most 0.01 cores | |
+| A bulk thread computes; waits for a core | 0.07 to 0.24; 0.03 to 0.11 cores | |
+| A host's disk workers compute; wait for a core | 0.05 to 0.15; 0.04 to 0.20 cores | |
+| CPU per write, three hosts | 201 to 208 µs | 27 µs |
+
+The copy takes 9 times its limit instead of 29, and the write p99 is still 4 times the floor. The faster copy costs the neighbours 0.4 ms, and the database's reads 0.3 ms.
+
+### What stands in the way
+
+- **The write.** The p50 during a drain has not changed. A store's thread has a write for 0.12 to 0.22 ms, of which the device takes 0.02. [write-path.md](write-path.md) has the rest.
+- **The copy.** No bulk thread is more than a quarter busy, while the destination's store thread runs 92% of the time, polling included, and its writes take 0.21 ms instead of 0.14.
+  [The controller](copy-control-by-cause.md) trades the rate against that latency. [copy-path.md](copy-path.md) has the limits at a fixed rate.
+- **Steal.** 0.7 of 32 cores raise the p99 to 1.9 ms without any copy.
+- **`busy` has two modes.** Without real-time priority it is local after 20 s at a p99 of 6.6 ms. In two of three runs the daemons took the priority, and databases fell 2.4 and 39 s behind.
+  Running the copies' threads as `SCHED_IDLE` gave 4.7 ms and 23 s in one run without the priority, and did not change `real`. So they are not the main cause.
+- **Peak writes over NBD fell by a sixth,** and by over a third beside light neighbours.
