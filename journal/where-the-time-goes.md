@@ -152,3 +152,18 @@ The copy takes 9 times its limit instead of 29, and the write p99 is still 4 tim
 - **`busy` has two modes.** Without real-time priority it is local after 20 s at a p99 of 6.6 ms. In two of three runs the daemons took the priority, and databases fell 2.4 and 39 s behind.
   Running the copies' threads as `SCHED_IDLE` gave 4.7 ms and 23 s in one run without the priority, and did not change `real`. So they are not the main cause.
 - **Peak writes over NBD fell by a sixth,** and by over a third beside light neighbours.
+
+Variants that took turns in one cluster point to [the migration of real-time threads](core-rotation.md) for the last two. That VM had 1 to 3 cores of steal, so only large differences count.
+Thousands of writes/s; `busy` offers 80, copied at a fixed 30 MiB/s, and had a backlog throughout:
+
+| Variant | `busy`, means of 3 s | One host's peak, the two calmer rounds |
+|---|---|---|
+| Real-time with migration; for the peak, the defaults | 48 to 63 | 232, 228 |
+| Real-time without migration | **69, 73** | |
+| No priority | 54, 60 | **273, 274** |
+| No real-time polling | 49, 31 | |
+| No delay window | 46, 53 | 226, 234 |
+| Sends above 6 KiB on workers | 36, 30 | 256, 251 |
+| A post wakes its thread before the sends | 39, 26 | 217, 231 |
+
+Each migration must wake an idle virtual core, which I infer is slow while the hypervisor is busy. No variant reached the offered rate. One volume's peak was too noisy to show a cause.
