@@ -21,6 +21,7 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [P37](../where-the-time-goes.md#600-hosts) | 600 hosts share 150 noisy machines | Most databases do not sustain 5,000 writes/s, even without a drain. The cause is unknown |
 | [G145](G145-started-chunks-starve-slices.md), rest | A store's queue of slices exceeds 30 s | Exports time out |
 | [W105](W103-W106-grants-approximate-the-protocol.md), rest | A drained host runs only a standby placement instance, which has no alias | It is called safe to reboot |
+| [P38](../where-the-time-goes.md#what-stands-in-the-way) | Real-time I/O threads migrate between cores, above all in a VM with stolen CPU time | Peak writes are a sixth lower, and four databases can fall seconds behind. New with P19's fix |
 | [P19](P19-real-time-priority.md), rest | A guest's thread shares busy cores | Its write p99 is several milliseconds |
 | [P32](P32-copies-of-discarded-ranges.md), rest | Large ranges were discarded beside snapshots | Copies, `verify` and `send` take time in proportion to them |
 | [P35](P35-repeated-rollback.md), rest | A rollback is interrupted, or follows one to another snapshot | It rewrites blocks that were already restored |
