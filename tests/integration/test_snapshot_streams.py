@@ -226,12 +226,16 @@ def test_killed_receive_is_undone_by_the_next(cluster):
     assert is_equal
 
 
-def kill_receive_before_end_frame(cluster, stream):
-    """`stream` exceeds the pipe's buffer, so the volume is importing when the write returns."""
+def kill_receive_before_end_frame(cluster, stream, min_live_bytes=0):
+    """`stream` exceeds the pipe's buffer, so the volume is importing when the write returns.
+
+    The kill drops what the command has not stored yet, so it waits for `min_live_bytes`.
+    """
     with subprocess.Popen(make_command(cluster, "receive copy --host host1"),
                           stdin=subprocess.PIPE) as process:
         process.stdin.write(stream[:-28])
         process.stdin.flush()
+        wait_for_live_bytes(cluster, min_live_bytes)
         process.kill()
     cluster.run("volume detach copy")
 
@@ -529,9 +533,8 @@ def test_killed_incremental_that_fits_once_can_be_repeated(cluster):
         other.run("snapshot create db@s1")
         receive_snapshot(cluster, send_snapshot(other, "db@s0"))
         stream = send_snapshot(other, "db@s1 --since s0")
-    kill_receive_before_end_frame(cluster, stream)
-    wait_for_live_bytes(cluster, 160 * MIB)
-    cluster.run("volume rollback copy@s0")
+    kill_receive_before_end_frame(cluster, stream, min_live_bytes=170 * MIB)
+    assert cluster.run("volume rollback copy@s0")["rewritten_bytes"] == 85 * MIB
     wait_for_live_bytes(cluster, 170 * MIB)
     with expect_bug("G104", CommandError):
         receive_snapshot(cluster, stream)
