@@ -1,6 +1,4 @@
 // Partial partitions and packet loss.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -59,19 +57,29 @@ TEST_P(BadLinkScenarioTest, PreparedMigrationFailsIfItsDestinationCannotCommit) 
   expect_success_after_healing(Command::kMigrate);
 }
 
-// Known issue G99: a daemon answers the probe whatever its device does.
 TEST_P(BadLinkScenarioTest, MigrationDoesNotCountAMemberWhoseDeviceHangs) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
   partition_hosts({spare}, {second_peer});
   first_peer->get_device().get_disk().set_hung(true);
   ASSERT_TRUE(write_block(*owner));
   ASSERT_TRUE(simulation->run_for(8s));
-  simulation->get_operator().send_command(Command::kMigrate, *volume, spare->get_name());
-  ASSERT_TRUE(simulation->run_for(20s));
-  const bool is_source_serving = write_block(*owner);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_source_serving) << "G99", "G99");
+  epoch = volume->record.epoch();
+  expect_refusal(Command::kMigrate);
   first_peer->get_device().get_disk().set_hung(false);
-  check_recovery_after_healing();
+  expect_success_after_healing(Command::kMigrate);
+}
+
+TEST_P(BadLinkScenarioTest, SwitchoverDoesNotCountADeviceThatHangsAfterThePreparation) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *spare));
+  partition_hosts({spare}, {second_peer});
+  first_peer->get_device().get_disk().set_hung(true);
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(8s));
+  epoch = volume->record.epoch();
+  expect_refusal(Command::kMigrate);
+  first_peer->get_device().get_disk().set_hung(false);
+  expect_success_after_healing(Command::kMigrate);
 }
 
 TEST_P(BadLinkScenarioTest, SwitchoverCountsAMemberThatWasReadmittedAfterThePreparation) {
@@ -90,12 +98,21 @@ TEST_P(BadLinkScenarioTest, SwitchoverCountsAMemberThatWasReadmittedAfterThePrep
   check_recovery_after_healing();
 }
 
-// Known issue G100: a new member needs a quorum of witnesses, which only the owner asks.
 TEST_P(BadLinkScenarioTest, OwnerThatLosesItsLinksToThreeMembersContinues) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
   partition_hosts({owner}, {first_peer, spare, second_spare});
-  const bool has_written = run_request(*owner, RequestKind::kWrite, 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_written) << "G100", "G100");
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 30s));
+  ASSERT_TRUE(simulation->run_for(30s));
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 100ms));
+  EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 100ms));
+  check_recovery_after_healing();
+}
+
+TEST_P(BadLinkScenarioTest, OwnerThatLosesItsLinksToAllMembersContinues) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
+  partition_hosts({owner}, {first_peer, second_peer, spare, second_spare});
+  EXPECT_TRUE(run_request(*owner, RequestKind::kWrite, 30s));
+  EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 1s));
   check_recovery_after_healing();
 }
 

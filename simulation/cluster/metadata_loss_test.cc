@@ -264,7 +264,11 @@ TEST_P(MetadataLossTest, MemberCountsOnlyOnceThreeHostsKnowOfIt) {
 // Otherwise a recovery that surveys every member of the earlier record would trust it.
 TEST_P(MetadataLossTest, NewMembersCountOnlyOnceThreeWitnessesKnowOfThem) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(8));
-  partition_hosts({owner}, {first_peer, second_peer, spare, second_spare});
+  for (const auto& host : cluster->hosts) {  // No host can relay a heartbeat.
+    for (Host* witness : {first_peer, second_peer, spare, second_spare}) {
+      if (witness != host.get()) partition_hosts({host.get()}, {witness});
+    }
+  }
   owner->get_device().get_disk().get_options().latency = {40s, 40s};
   if (run_request(*owner, RequestKind::kWrite, 20s)) {
     cluster->environment.report_violation("commit counted only members that no earlier one knows");

@@ -57,7 +57,7 @@ void RequestRouter::add_store_handlers(rpc::Server& server) {
     (add_forwarder(server, methods, forward), ...);
   };
   add_methods(rpc::kHeartbeat, rpc::kReadTail, rpc::kInspectTail, rpc::kFill, rpc::kInspectReplica,
-              rpc::kProbeReplica, rpc::kProbeDevice, rpc::kReadSnapshot);
+              rpc::kProbeReplica, rpc::kProbeDevice, rpc::kCheckStore, rpc::kReadSnapshot);
 }
 
 void RequestRouter::add_volume_handlers(rpc::Server& server) {

@@ -139,6 +139,10 @@ inline constexpr Method<proto::HeartbeatRequest, proto::ReplicaReport> kHeartbea
 inline constexpr Method<proto::ReadTailRequest, proto::ReadTailResponse> kReadTail{{4, "read tail", kHosts}};
 inline constexpr Method<proto::ForwardedReadRequest, proto::Empty> kForwardRead{{5, "forward read", kHosts}};
 inline constexpr Method<proto::InspectReplicaRequest, proto::InspectReplicaResponse> kProbeReplica{{104, "probe replica", kHosts}};
+// Succeeds unless the store has failed or is unresponsive. Uses only `replica.store_id`.
+inline constexpr Method<proto::InspectReplicaRequest, proto::Empty> kCheckStore{{108, "check store", kHosts}};
+// To a member's store, whose host sends the heartbeat to the member that `record` lists for `replica`.
+inline constexpr Method<proto::HeartbeatRequest, proto::Empty> kRelayHeartbeat{{109, "relay heartbeat", kHosts}};
 // Succeeds if the attachment serves its volume, without reading etcd.
 inline constexpr Method<proto::CountConnectionsRequest, proto::Empty> kCheckServing{{105, "check serving", kHosts}};
 inline constexpr Method<proto::FillRequest, proto::FillResponse> kFill{{6, "fill", kHosts | kVolumeManagers}};

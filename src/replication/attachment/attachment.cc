@@ -268,7 +268,7 @@ void Attachment::execute_effect(ForwardReads) {
 void Attachment::execute_effect(const SendRelease& effect) {
   if (effect.is_retry || host_.loop.get_time() < probe_expiry_time_) return send_release(effect);
   probe_members([this, effect](const absl::Status& status) {
-    const bool is_source_reachable = member_probe_->has_reached(get_source_host());
+    const bool is_source_reachable = member_probe_->has_answered(get_source_host());
     member_probe_.reset();
     if (status.ok()) return send_release(effect);
     dispatch_event(MembersUnreachable{status, is_source_reachable});

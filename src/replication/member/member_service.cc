@@ -22,6 +22,28 @@ std::optional<DeletedReplica> find_marker(const Store& store, ReplicaId id) {
   return marker == markers.end() ? std::nullopt : std::optional(*marker);
 }
 
+absl::Status check_device(const Store& store) {
+  if (const absl::Status health = store.get_health(); !health.ok())
+    return absl::UnavailableError(health.message());
+  return store.get_activity().is_unresponsive
+             ? absl::UnavailableError("the store's device has stopped completing requests")
+             : absl::OkStatus();
+}
+
+void relay_heartbeat(const HostContext& host, const proto::HeartbeatRequest& request,
+                     rpc::Responder responder) {
+  const ReplicaId id(request.replica().replica_id());
+  const proto::Member* member = metadata::find_member(request.record().record(), id);
+  if (member == nullptr) {
+    return responder.fail(absl::InvalidArgumentError(
+        fmt::format("the heartbeat's record does not list replica {:016x}", id)));
+  }
+  host.share_channel(*member)->call(rpc::kHeartbeat, request, kHeartbeatTimeout,
+                                    [responder = std::move(responder)](const auto& report) mutable {
+                                      responder.finish(report.status());
+                                    });
+}
+
 }  // namespace
 
 MemberService::MemberService(HostContext& host, Store& store, CopyRates copy_rates,
@@ -56,6 +78,9 @@ void MemberService::add_handlers() {
   server_.add_handler(rpc::kHeartbeat, [this](const auto& request, rpc::Responder responder) {
     handle_heartbeat(request, std::move(responder));
   });
+  server_.add_handler(rpc::kRelayHeartbeat, [this](const auto& request, rpc::Responder responder) {
+    relay_heartbeat(host_, request, std::move(responder));
+  });
   server_.add_handler(rpc::kReadTail, [this](const auto& request, rpc::Responder responder) {
     if (Member* member = admit_request(decode_address(request.replica()),
                                        Epoch(request.sender_epoch()), responder)) {
@@ -85,6 +110,10 @@ void MemberService::add_handlers() {
   server_.add_handler(rpc::kProbeDevice, [this](const auto& request, rpc::Responder responder) {
     if (admit_store(StoreId(request.replica().store_id()), responder))
       context_.store.probe_device(rpc::make_status_reply(std::move(responder)));
+  });
+  server_.add_handler(rpc::kCheckStore, [this](const auto& request, rpc::Responder responder) {
+    if (admit_store(StoreId(request.replica().store_id()), responder))
+      responder.finish(check_device(context_.store));
   });
   for (const auto& method : {rpc::kInspectReplica, rpc::kProbeReplica}) {
     server_.add_handler(method, [this](const auto& request, rpc::Responder responder) {

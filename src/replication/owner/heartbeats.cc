@@ -3,8 +3,6 @@
 namespace remora {
 namespace {
 
-constexpr Duration kHeartbeatTimeout = 3s;
-
 // Returns the highest sequence through which the complete full members span domains. Above it, a
 // spare may have the only copy outside their domain or zone.
 Sequence find_spanning_sequence(const MemberLinks& links, uint64_t min_round) {
@@ -68,8 +66,7 @@ void Heartbeats::request_heartbeat(MemberLink& link) {
   link.session.is_heartbeat_requested = link.session.is_heartbeat_running;
   if (std::exchange(link.session.is_heartbeat_running, true)) return;
   if (link.first_round == 0) link.first_round = round_;
-  const proto::HeartbeatRequest request = make_request(link);
-  highest_trim_ = std::max(highest_trim_, Sequence(request.trim_through()));
+  const proto::HeartbeatRequest request = issue_request(link);
   link.channel->call(rpc::kHeartbeat, request, kHeartbeatTimeout,
                      link.session_lifetime.guard(
                          [this, &link, request, round = round_, send_time = loop_.get_time()](
@@ -83,6 +80,12 @@ void Heartbeats::request_heartbeat(MemberLink& link) {
                            link.session.report_round = round;
                            handle_reply(link, request, *std::move(report));
                          }));
+}
+
+proto::HeartbeatRequest Heartbeats::issue_request(const MemberLink& link) {
+  proto::HeartbeatRequest request = make_request(link);
+  highest_trim_ = std::max(highest_trim_, Sequence(request.trim_through()));
+  return request;
 }
 
 proto::HeartbeatRequest Heartbeats::make_request(const MemberLink& link) const {
@@ -177,6 +180,7 @@ void Heartbeats::handle_reply(MemberLink& link, const proto::HeartbeatRequest& r
   // The member may have restarted between two requests, with a store that was rolled back.
   if (session.report && session.report->boot_count != report.boot_count)
     session.stored_revision = 0;
+  session.relayed_revision = 0;
   session.has_applied_ends = request.opened_epoch() == request.sender_epoch();
   // Only a request with a fill order shows that the member has durably stopped accepting trims.
   session.is_complete =

@@ -31,6 +31,8 @@ class Heartbeats {
   // Sends every member a heartbeat as soon as possible. Returns the round's number: a report with
   // at least that MemberLink::Session::report_round was requested after this call.
   uint64_t start_round();
+  // Returns the member's next heartbeat, which counts as sent.
+  proto::HeartbeatRequest issue_request(const MemberLink& link);
   // Members store `successor` with the record, so that a takeover finds it without etcd.
   void set_direct_successor(std::optional<proto::Successor> successor) {
     direct_successor_ = std::move(successor);

@@ -5,9 +5,7 @@
 namespace remora {
 
 bool MemberAnnouncer::announce_members() {
-  const auto is_waiting = [](const MemberLink& link) {
-    return link.is_counted() && !link.is_announced;
-  };
+  const auto is_waiting = std::mem_fn(&MemberLink::awaits_announcement);
   if (links_.select(is_waiting) == 0 || !witnesses_.is_record_stored()) return false;
   for (const auto& link : links_) link->is_announced |= is_waiting(*link);
   return true;

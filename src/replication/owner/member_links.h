@@ -45,6 +45,7 @@ struct MemberLink {
     bool is_complete = false;
     bool has_applied_ends = false;  // Of all epochs before the owner's.
     Revision stored_revision = 0;   // Of the newest record that the member has been given.
+    Revision relayed_revision = 0;  // The same through the WitnessRelay, while it is failed.
     bool is_heartbeat_running = false;
     bool is_heartbeat_requested = false;
     // The last sequence that had been issued when the member reconnected.
@@ -56,6 +57,7 @@ struct MemberLink {
   bool is_full() const { return member.role() == proto::ROLE_FULL; }
   bool is_streaming_copy() const { return is_streaming() && !is_spare(); }
   bool is_counted() const { return !is_suspended && !member.is_excluded(); }
+  bool awaits_announcement() const { return is_counted() && !is_announced; }
   bool has_counted_report(uint64_t min_round) const {
     return is_counted() && is_announced && session.report && session.report_round >= min_round;
   }

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "proto/peer.pb.h"
 #include "replication/owner/member_links.h"
 #include "replication/record/witnesses.h"
+#include "rpc/call_failure.h"
 
 namespace remora {
 namespace {
@@ -32,9 +34,12 @@ MemberProbe::MemberProbe(HostContext& host, proto::VolumeRecord record, Goal goa
 }
 
 void MemberProbe::call_member(int index) {
-  const auto handle_reply = [this, index](const absl::Status& status, rpc::Payload) {
-    if (status.ok()) {
-      reached_hosts_.insert(record_.members(index).host());
+  const auto handle_reply = [this, index](const absl::StatusOr<proto::Empty>& reply) {
+    const std::string& host = record_.members(index).host();
+    const bool is_store_usable = is_usable(reply.status());
+    if (is_store_usable || !rpc::is_call_failure(reply.status())) answered_hosts_.insert(host);
+    if (is_store_usable) {
+      reached_hosts_.insert(host);
       if (is_goal_met()) finish_probe(absl::OkStatus());
       return;
     }
@@ -44,9 +49,17 @@ void MemberProbe::call_member(int index) {
       for (const int failed_index : std::exchange(failed_indexes_, {})) call_member(failed_index);
     });
   };
+  proto::InspectReplicaRequest request;
+  request.mutable_replica()->set_store_id(record_.members(index).store_id());
   host_.share_channel(record_.members(index))
-      ->call_raw({.id = rpc::kKeepaliveMethodId, .name = "probe member"}, {}, kTimeout,
-                 lifetime_.guard(handle_reply));
+      ->call(rpc::kCheckStore, request, kTimeout, lifetime_.guard(handle_reply));
+}
+
+// A host of version 0.5.0 lacks the method. A seal does not wait for a lost store.
+bool MemberProbe::is_usable(const absl::Status& store_status) const {
+  return store_status.ok() || absl::IsUnimplemented(store_status) ||
+         (goal_ == Goal::kSeal && absl::IsFailedPrecondition(store_status) &&
+          !rpc::is_call_failure(store_status));
 }
 
 bool MemberProbe::is_goal_met() const {

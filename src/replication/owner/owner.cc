@@ -378,6 +378,8 @@ void Owner::record_guest_request() {
 void Owner::send_heartbeats() {
   if (links_.update_locations()) stream_.handle_link_change();
   heartbeats_.start_round();
+  if (is_serving() && links_.select(std::mem_fn(&MemberLink::awaits_announcement)) != 0)
+    witness_relay_.relay_heartbeats(witnesses_.find_awaited_witnesses(/*is_sealing=*/false));
   const bool is_idle =
       is_serving() && heartbeats_.is_converged() && idle_round_count_ >= kIdleRoundCount - 1;
   idle_round_count_ =

@@ -12,6 +12,7 @@
 #include "replication/owner/read_router.h"
 #include "replication/owner/stream_cutter.h"
 #include "replication/owner/takeover.h"
+#include "replication/owner/witness_relay.h"
 #include "replication/record/record_changes.h"
 
 namespace remora {
@@ -153,6 +154,7 @@ class Owner final : public BlockReader,
   WriteStream stream_;
   ReadHeat heat_;
   Heartbeats heartbeats_;
+  WitnessRelay witness_relay_{links_, heartbeats_, *this};
   HeartbeatBarrier heartbeat_barrier_{links_};
   ReadLease lease_;
   std::optional<ReadRouter> reads_;          // While serving.

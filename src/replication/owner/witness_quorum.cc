@@ -56,8 +56,10 @@ bool WitnessQuorum::has_quorum(LinkPredicate has_voted) const {
 }
 
 bool WitnessQuorum::is_record_stored() const {
-  return has_quorum(
-      [this](const MemberLink& link) { return link.session.stored_revision == record_revision_; });
+  return has_quorum([this](const MemberLink& link) {
+    return link.session.stored_revision == record_revision_ ||
+           link.session.relayed_revision == record_revision_;
+  });
 }
 
 bool WitnessQuorum::is_seal(LinkPredicate has_replied) const {

@@ -80,6 +80,7 @@ struct HostContext {
 
 // How long a state machine waits before it repeats a failed request to etcd or to a peer.
 inline constexpr Duration kRetryDelay = 100ms;
+inline constexpr Duration kHeartbeatTimeout = 3s;
 // A member considers its owner alive for this long. Exceeds two heartbeat intervals of an idle
 // volume.
 inline constexpr Duration kOwnerSilence = 5s;
