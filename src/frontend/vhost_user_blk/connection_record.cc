@@ -190,13 +190,6 @@ absl::StatusOr<bool> ConnectionRecord::receive_bytes(MutableBytes destination) {
   REMORA_ASSIGN_OR_RETURN(const size_t size_bytes,
                           peek_with_descriptors(socket_->get(), destination, descriptors, closer));
   if (size_bytes == 0) return false;
-  const auto has_closer = [](const SharedDescriptor& file) {
-    return file->get_closer() != nullptr;
-  };
-  if (std::ranges::any_of(descriptors, has_closer) && closer->is_full()) {
-    return absl::ResourceExhaustedError(fmt::format(
-        "descriptor_count={} of the client wait to be closed", ReleaseQueue::kMaxTaskCount));
-  }
   Progress progress = load_progress();
   REMORA_ASSIGN_OR_RETURN(progress.keys_after_receive_call,
                           append_descriptors(progress.keys, descriptors));

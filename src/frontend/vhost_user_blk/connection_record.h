@@ -36,6 +36,8 @@ class ConnectionRecord {
 
   const SharedDescriptor& get_handle() const { return state_.get_handle(); }
   const FileDescriptor& get_socket() const { return *socket_; }
+  // Whether too many of the client's descriptors wait to be closed.
+  bool is_release_queue_full() const { return state_.get_descriptors().get_closer()->is_full(); }
   // A thread holds it while it serves the connection. Other threads of a killed process may exit
   // before this one's last system call has returned.
   std::unique_lock<RobustMutex> acquire_lock() const {

@@ -14,10 +14,6 @@ uint64_t process_reserved_bytes = 0;
 }  // namespace
 
 absl::Status MappingBudget::reserve_bytes(uint64_t size_bytes) {
-  if (unmap_queue_->is_full()) {
-    return absl::ResourceExhaustedError(fmt::format(
-        "mapping_count={} of the attachment wait to be removed", ReleaseQueue::kMaxTaskCount));
-  }
   const std::scoped_lock lock(budget_mutex);
   const uint64_t other_bytes = process_reserved_bytes - reserved_bytes_;
   const uint64_t max_bytes = (kProcessBytes - other_bytes) / kFractionDivisor;

@@ -24,6 +24,7 @@ class MappingBudget : public std::enable_shared_from_this<MappingBudget> {
   void release_bytes(uint64_t size_bytes);
   // Runs `unmap` on another thread, and then releases `size_bytes`.
   void release_after(Callback<void()> unmap, uint64_t size_bytes);
+  bool is_release_queue_full() const { return unmap_queue_->is_full(); }
 
  private:
   const std::shared_ptr<ReleaseQueue> unmap_queue_ = ReleaseQueue::create();

@@ -10,6 +10,7 @@ namespace {
 
 // QEMU sends a ring's messages without waiting, inside a migration's pause.
 constexpr size_t kBatchMessageCount = 64;
+constexpr Duration kReleasePollInterval = 10ms;
 
 }  // namespace
 
@@ -20,7 +21,8 @@ Session::Session(IoLoop& reactor, ExportContext& context, Registry* registry,
       registry_(registry),
       record_(std::move(record)),
       record_lock_(record_->acquire_lock()),
-      memory_(std::move(budget)),
+      budget_(std::move(budget)),
+      memory_(budget_),
       executor_(context, memory_, record_->get_committed_ranges()),
       backend_(Queue::Environment{reactor, context, memory_, executor_}) {
   reactor_.add_descriptor(record_->get_socket().get(), EPOLLIN, *this);
@@ -35,6 +37,7 @@ Session::~Session() {
 
 ConnectionRecord::Pointer Session::release_record() {
   if (!is_connected()) return nullptr;
+  release_timer_.cancel();
   reactor_.remove_descriptor(record_->get_socket().get(), *this);
   reactor_.remove_move_listener(*this);
   record_lock_.unlock();
@@ -75,17 +78,30 @@ void Session::announce_size() {
 }
 
 void Session::handle_events(uint32_t /*events*/) {
-  // While a message is deferred, the only events are a hang-up and an error.
-  close_on_error(deferred_message_ ? absl::UnavailableError("") : receive_messages());
+  // While no message is read, the only events are a hang-up and an error.
+  const bool is_reading = !deferred_message_ && !release_timer_.is_running();
+  close_on_error(is_reading ? receive_messages() : absl::UnavailableError(""));
 }
 
 absl::Status Session::receive_messages() {
   for (size_t count = 0; count < kBatchMessageCount && !deferred_message_; ++count) {
+    if (record_->is_release_queue_full() || budget_->is_release_queue_full()) {
+      wait_for_releases();
+      break;
+    }
     REMORA_ASSIGN_OR_RETURN(std::optional<Message> message, record_->receive_message());
     if (!message) break;
     REMORA_RETURN_IF_ERROR(answer_message(*std::move(message)));
   }
   return absl::OkStatus();
+}
+
+// A delay of the releasing thread also fills its queue, and a disconnection discards the dirty log.
+void Session::wait_for_releases() {
+  reactor_.modify_descriptor(record_->get_socket().get(), 0, *this);
+  release_timer_.start(kReleasePollInterval, [this] {
+    reactor_.modify_descriptor(record_->get_socket().get(), EPOLLIN, *this);
+  });
 }
 
 absl::Status Session::answer_message(Message message) {

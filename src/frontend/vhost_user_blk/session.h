@@ -46,6 +46,7 @@ class Session final : private IoLoop::DescriptorHandler, private IoLoop::MoveLis
   void handle_events(uint32_t events) override;
   absl::Status restore_state();
   absl::Status receive_messages();
+  void wait_for_releases();
   absl::Status answer_message(Message message);
   absl::Status send_reply(const Message& reply, bool is_last_stop);
   absl::StatusOr<Backend::Outcome> apply_message(const Message& message, Message& reply);
@@ -61,6 +62,8 @@ class Session final : private IoLoop::DescriptorHandler, private IoLoop::MoveLis
   std::unique_lock<RobustMutex> record_lock_;
   std::unique_ptr<ConnectionHold> hold_;
   std::optional<Message> deferred_message_;  // No other message is read until it is answered.
+  Timer release_timer_{reactor_};            // No message is read while it runs.
+  const std::shared_ptr<MappingBudget> budget_;
   GuestMemory memory_;
   RequestExecutor executor_;
   std::optional<Backend> backend_;
