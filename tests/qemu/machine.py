@@ -17,7 +17,9 @@ from tests.support.waiting import wait_until
 
 GUEST_DIRECTORY = REPOSITORY_DIRECTORY / "build/guest"
 # Linux panics if too few timer interrupts arrive during its check, as they do on a loaded host.
-KERNEL_COMMAND_LINE = "console=ttyS0 quiet panic=-1 no_timer_check"
+# It also patches its code while it boots. Under software emulation, QEMU before 8.1 can then keep
+# another CPU's outdated translation (commit deba78709a), so the other CPUs start in guest/init.sh.
+KERNEL_COMMAND_LINE = "console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1"
 FRONTENDS = ("nbd", "vhost-user")
 RECONNECT_TIMEOUT_S = 600
 

@@ -18,7 +18,7 @@ def test_guest_uses_the_features_and_sees_a_resize(cluster, machines):
     machine = machines.start([make_volume_disk("vhost-user", attachment)], cpu_count=3)
     assert machine.run_command(
         "cd /sys/block/vdb; cat serial; echo; cat queue/write_cache queue/physical_block_size; "
-        "ls mq").splitlines() == ["db", "write through", "4096", "0", "1", "2"]
+        "ls mq; nproc").splitlines() == ["db", "write through", "4096", "0", "1", "2", "3"]
 
     machine.run_command(f"blkdiscard -l {MIB} /dev/vdb; "
                         f"fio --name=zero --filename=/dev/vdb --ioengine=falloc --rw=trim "

@@ -8,4 +8,5 @@ mount -t sysfs sysfs /sys
 mkdir /dev/shm
 for directory in /dev/shm /run /tmp; do mount -t tmpfs tmpfs $directory; done
 until port=$(ls /dev/vport* 2>/dev/null); do sleep 0.01; done
+for path in /sys/devices/system/cpu/cpu[1-9]*/online; do [ ! -e "$path" ] || echo 1 >"$path"; done
 qemu-ga --path "$port" --statedir /run
