@@ -168,6 +168,19 @@ TEST_P(SnapshotScenarioTest, DeletionOfTheLastSnapshotFreesItsVersions) {
   EXPECT_TRUE(cluster->run_until([&] { return store.get_usage().retained_bytes == 0; }, 30s));
 }
 
+TEST_P(SnapshotScenarioTest, ConcurrentDeletionsOfOneVolumeSucceed) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(create_snapshot());
+  const uint64_t initial_count = cluster->placements[0]->get_key_values().get_request_count();
+  const proto::VolumeRecord record = volume->record;
+  for (const proto::Snapshot& snapshot : record.snapshots())
+    get_client().delete_snapshot(*volume, snapshot);
+  ASSERT_TRUE(wait_for_client());
+  EXPECT_EQ(volume->record.snapshots_size(), 0);
+  EXPECT_LT(cluster->placements[0]->get_key_values().get_request_count() - initial_count,
+            20 * record.snapshots_size());
+}
+
 // The first volume's owner coordinates the group, so its own cut precedes the other by the stall.
 TEST_P(SnapshotScenarioTest, GroupIsOfOneInstantOnASlowNetwork) {
   ASSERT_NO_FATAL_FAILURE(start_cluster(5, [](Parameters& parameters) {

@@ -5,6 +5,7 @@
 #include "etcd/conversions.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_watch.h"
+#include "etcd/history_compactor.h"
 #include "etcd/restore_detector.h"
 #include "etcd_api/rpc.grpc.pb.h"
 #include "metadata/read_transaction.h"
@@ -85,6 +86,7 @@ class EtcdStore final : public KeyValueStore {
             const EtcdOptions& options)
       : reactor_(reactor),
         coalesced_prefix_(options.coalesced_prefix),
+        compacted_prefix_(options.compacted_prefix),
         client_(std::make_shared<EtcdClient>(reactor, std::move(endpoints), files)) {
     if (options.detects_restores) restore_detector_.emplace(reactor, *client_);
   }
@@ -119,6 +121,12 @@ class EtcdStore final : public KeyValueStore {
 
   std::unique_ptr<Watch> watch(const std::string& prefix,
                                Callback<void(const WatchUpdate&)> on_update) override {
+    if (!prefix.empty() && prefix == compacted_prefix_) {
+      on_update = [this, deliver = std::move(on_update)](const WatchUpdate& update) mutable {
+        compactor_.count_changes(update);
+        deliver(update);
+      };
+    }
     return std::make_unique<EtcdWatch>(reactor_, client_, prefix,
                                        lifetime_.guard(std::move(on_update)),
                                        !prefix.empty() && prefix == coalesced_prefix_);
@@ -173,7 +181,9 @@ class EtcdStore final : public KeyValueStore {
 
   Reactor& reactor_;
   std::string coalesced_prefix_;
+  std::string compacted_prefix_;
   std::shared_ptr<EtcdClient> client_;  // Shared with the watches, which may outlive the store.
+  HistoryCompactor compactor_{reactor_, *client_};
   std::optional<RestoreDetector> restore_detector_;
   Lifetime lifetime_;
 };

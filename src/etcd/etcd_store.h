@@ -15,6 +15,8 @@ struct EtcdOptions {
   bool detects_restores = false;  // Enables TransactionResult::is_restored; see RestoreDetector.
   // A watch of this prefix receives bursts of changes late and in batches; see EtcdWatch.
   std::string coalesced_prefix;
+  // The changes that a watch of this prefix receives cause compactions; see HistoryCompactor.
+  std::string compacted_prefix;
 };
 
 // `endpoints` are one or more "HOST:PORT" addresses of one etcd cluster. A call that fails for lack

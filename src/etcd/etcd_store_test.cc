@@ -6,6 +6,7 @@
 
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_watch.h"
+#include "etcd/history_compactor.h"
 #include "etcd/restore_detector.h"
 #include "etcd/test_cluster.h"
 #include "etcd_api/rpc.grpc.pb.h"
@@ -241,6 +242,40 @@ TEST_F(EtcdStoreTest, WatchTakesNewSnapshotIfNextDeletionWasCompacted) {
 
   ASSERT_TRUE(run_until(*watch_reactor, [&] { return prefix.values.size() == 1; }));
   EXPECT_THAT(prefix.values, ElementsAre(Pair("p/kept", "1")));
+}
+
+TEST_F(EtcdStoreTest, CompactsTheHistoryAfterAnIntervalOfBytesAndTheRetention) {
+  EtcdClient etcd(*reactor, cluster.get_endpoints(), files);
+  const auto read_revision = [&](Revision revision) {
+    etcdserverpb::RangeRequest request;
+    request.set_key("p/key");
+    request.set_revision(revision);
+    std::optional<absl::Status> status;
+    etcd.call(&etcdserverpb::KV::Stub::PrepareAsyncRange, request,
+              [&](const auto& response) { status = response.status(); });
+    REMORA_CHECK(run_until(*reactor, [&] { return status.has_value(); }));
+    return *status;
+  };
+  ManualClockLoop loop;
+  HistoryCompactor compactor(loop, etcd);
+  // etcd receives a short value instead of the one that is counted.
+  const auto write_half_interval = [&] {
+    const Revision revision = client.execute({.puts = {{"p/key", "1"}}}).value().revision;
+    const std::string value(HistoryCompactor::kIntervalBytes / 2, 'v');
+    compactor.count_changes({.changes = {{"p/key", value, revision}}});
+    return revision;
+  };
+  const Revision first_revision = write_half_interval();
+  loop.advance_time(1h);
+  const Revision second_revision = write_half_interval();
+  write_half_interval();
+  loop.advance_time(HistoryCompactor::kRetention - 1s);
+  EXPECT_EQ(read_revision(first_revision), absl::OkStatus());
+
+  loop.advance_time(1s);
+  EXPECT_TRUE(
+      run_until(*reactor, [&] { return absl::IsOutOfRange(read_revision(first_revision)); }));
+  EXPECT_EQ(read_revision(second_revision), absl::OkStatus());
 }
 
 TEST_F(EtcdStoreTest, CoalescingWatchDeliversEveryChangeOfABurstInFewUpdates) {

@@ -101,6 +101,13 @@ absl::Status check_snapshot_addition(const proto::VolumeRecord& record, const st
       "volume '{}' has reached its limit of {} snapshots", record.name(), kMaxSnapshotCount));
 }
 
+absl::Status check_cluster_snapshot_count(int current_count, int added_count) {
+  if (current_count + added_count <= kMaxClusterSnapshotCount) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("the cluster has {} snapshots, and its limit is {}; delete some", current_count,
+                  kMaxClusterSnapshotCount));
+}
+
 absl::Status add_snapshot(proto::VolumeRecord& record, const proto::Snapshot& snapshot,
                           uint64_t epoch) {
   REMORA_RETURN_IF_ERROR(check_snapshot_addition(record, snapshot.name()));

@@ -12,6 +12,8 @@ namespace remora::metadata {
 
 // Of one volume. Bounds its record, which every swap and label repeats.
 inline constexpr int kMaxSnapshotCount = 128;
+// Of all volumes. Bounds the records in etcd, which a recovery writes a second time.
+inline constexpr int kMaxClusterSnapshotCount = 1 << 20;
 // Of one `snapshot create`. Bounds its etcd transaction.
 inline constexpr int kMaxSnapshotGroupSize = 32;
 
@@ -44,6 +46,8 @@ absl::Status check_snapshot_is_detached(const proto::VolumeRecord& record,
                                         const proto::Snapshot& snapshot);
 // Fails if `name` is in use, or the volume has kMaxSnapshotCount snapshots.
 absl::Status check_snapshot_addition(const proto::VolumeRecord& record, const std::string& name);
+// Fails if the sum exceeds kMaxClusterSnapshotCount.
+absl::Status check_cluster_snapshot_count(int current_count, int added_count);
 // `snapshot` has the sequence of a cut in `epoch`. Fails with kAborted if that cut has expired.
 absl::Status add_snapshot(proto::VolumeRecord& record, const proto::Snapshot& snapshot,
                           uint64_t epoch);

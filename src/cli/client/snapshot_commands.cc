@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "config/sizes.h"
 #include "metadata/snapshots.h"
 #include "transfer/volume_rollback.h"
@@ -87,8 +88,14 @@ CommandResult list_snapshots(PlacementClient& client, const SnapshotArguments& a
 }
 
 CommandResult delete_snapshot(PlacementClient& client, const SnapshotArguments& arguments) {
-  REMORA_RETURN_IF_ERROR(
-      client.call_once(rpc::kDeleteSnapshot, make_request(arguments.snapshot, "")).status());
+  // The service refuses a deletion that has waited too long for other commands.
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  absl::Status status;
+  do {
+    status = client.call_once(rpc::kDeleteSnapshot, make_request(arguments.snapshot, "")).status();
+  } while (absl::IsUnavailable(status) && get_outcome(status) == ErrorOutcome::kNotApplied &&
+           std::chrono::steady_clock::now() < deadline);
+  REMORA_RETURN_IF_ERROR(status);
   return describe_completion(arguments.snapshot, "Deleted");
 }
 

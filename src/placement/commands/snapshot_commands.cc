@@ -21,9 +21,33 @@ constexpr Duration kHostTimeout = 5s;
 
 }  // namespace
 
+template <class Result, class Function>
+void SnapshotCommands::enqueue_command(std::set<std::string> volumes, int swap_count,
+                                       ResultCallback<Result> done, Function start) {
+  uint64_t size_bytes = 0;
+  for (const std::string& name : volumes) {
+    if (const VersionedVolume* volume = context_.catalog.find_volume(name))
+      size_bytes += swap_count * volume->record.ByteSizeLong();
+  }
+  auto run = [start = std::move(start)](Callback<void()> release, ResultCallback<Result> done) {
+    start([release = std::move(release),
+           done = std::move(done)](absl::StatusOr<Result> result) mutable {
+      release();
+      done(std::move(result));
+    });
+  };
+  queue_.enqueue_command(std::move(volumes), size_bytes,
+                         on_success(std::move(done), std::move(run)));
+}
+
 void SnapshotCommands::create_snapshots(const proto::CreateSnapshotsRequest& request,
                                         const CommandLimits& limits, ListCallback done) {
-  placement::create_snapshots(context_, lifetime_, request, limits, std::move(done));
+  if (absl::Status status = validate_snapshot_request(request); !status.ok()) return done(status);
+  std::set<std::string> volumes;
+  for (const proto::SnapshotName& name : request.snapshots()) volumes.insert(name.volume());
+  enqueue_command(std::move(volumes), 1, std::move(done), [=, this](ListCallback done) {
+    placement::create_snapshots(context_, lifetime_, request, limits, std::move(done));
+  });
 }
 
 void SnapshotCommands::list_snapshots(const proto::ListSnapshotsRequest& request,
@@ -99,9 +123,15 @@ SnapshotCommands::VolumeCallback SnapshotCommands::confirm_before(VolumeCallback
   });
 }
 
+void SnapshotCommands::delete_snapshot(const proto::SnapshotRequest& request,
+                                       const CommandLimits& limits, EmptyCallback done) {
+  enqueue_command({request.name()}, 2, std::move(done),
+                  std::bind_front(&SnapshotCommands::start_deletion, this, request, limits));
+}
+
 // Three hosts store the mark before any member drops the snapshot. So no recovery of the metadata
 // brings it back as usable.
-void SnapshotCommands::delete_snapshot(const proto::SnapshotRequest& request,
+void SnapshotCommands::start_deletion(const proto::SnapshotRequest& request,
                                        const CommandLimits& limits, EmptyCallback done) {
   const auto marked = std::make_shared<proto::Snapshot>();
   const auto mark = [request, marked,

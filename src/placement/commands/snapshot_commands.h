@@ -1,6 +1,7 @@
 #pragma once
 
 #include "placement/commands/ownership_calls.h"
+#include "placement/commands/snapshot_queue.h"
 #include "proto/snapshots.pb.h"
 
 namespace remora::placement {
@@ -32,11 +33,17 @@ class SnapshotCommands {
   using Change = std::function<absl::Status(proto::VolumeRecord&)>;
   using VolumeCallback = ResultCallback<VersionedVolume>;
 
+  // Calls start(done) once the queue admits a command that swaps each record `swap_count` times.
+  template <class Result, class Function>
+  void enqueue_command(std::set<std::string> volumes, int swap_count, ResultCallback<Result> done,
+                       Function start);
   // Swaps until etcd has a record that `change` leaves unchanged, and returns that one.
   void change_record(const std::string& name, const CommandLimits& limits, const Change& change,
                      VolumeCallback done);
   // Returns a callback that calls `done` once three hosts have stored the record.
   VolumeCallback confirm_before(VolumeCallback done);
+  void start_deletion(const proto::SnapshotRequest& request, const CommandLimits& limits,
+                      EmptyCallback done);
   void remove_snapshot(const VersionedVolume& volume, const proto::Snapshot& snapshot,
                        const CommandLimits& limits, EmptyCallback done);
   void update_export(const proto::SnapshotRequest& request, const VersionedVolume& volume,
@@ -45,6 +52,7 @@ class SnapshotCommands {
                      bool discards_first, const CommandLimits& limits, ProgressCallback done);
 
   Context context_;
+  SnapshotQueue queue_{context_.loop};
   Lifetime lifetime_;
 };
 

@@ -19,24 +19,6 @@ constexpr Duration kMaxRetryDelay = 20ms;
 constexpr uint32_t kFirstHoldTimeoutMs = 10;
 constexpr uint32_t kMaxHoldTimeoutMs = 40;
 
-absl::Status validate_request(const proto::CreateSnapshotsRequest& request) {
-  if (request.snapshots().empty() || request.snapshots_size() > metadata::kMaxSnapshotGroupSize) {
-    return absl::InvalidArgumentError(fmt::format("expected 1 to {} snapshots, found {}",
-                                                  metadata::kMaxSnapshotGroupSize,
-                                                  request.snapshots_size()));
-  }
-  std::set<std::string> volumes;
-  for (const proto::SnapshotName& name : request.snapshots()) {
-    if (request.request_id() == 0 && name.transfer_id() == 0)
-      return absl::InvalidArgumentError("request_id and transfer_id are zero");
-    REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(name.volume()));
-    REMORA_RETURN_IF_ERROR(metadata::validate_snapshot_name(name.name()));
-    if (!volumes.insert(name.volume()).second)
-      return absl::InvalidArgumentError(fmt::format("volume '{}' is named twice", name.volume()));
-  }
-  return absl::OkStatus();
-}
-
 // After a snapshot, overwrites and discards free no space.
 absl::Status check_space(Context context, const proto::VolumeRecord& record) {
   for (const proto::Member& member : record.members()) {
@@ -147,6 +129,9 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
       part.hold = context_.overcommit.reserve_growth(next);
       if (!part.hold.ok()) return done_(part.hold.status());
     }
+    const absl::Status status = metadata::check_cluster_snapshot_count(
+        context_.catalog.get_snapshot_count(), static_cast<int>(parts_.size()));
+    if (!status.ok()) return done_(status);
     if (is_dry_run) return done_(proto::SnapshotList());
     run_for_parts(
         [this](Part& part, StatusCallback done) {
@@ -262,10 +247,27 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
 
 }  // namespace
 
+absl::Status validate_snapshot_request(const proto::CreateSnapshotsRequest& request) {
+  if (request.snapshots().empty() || request.snapshots_size() > metadata::kMaxSnapshotGroupSize) {
+    return absl::InvalidArgumentError(fmt::format("expected 1 to {} snapshots, found {}",
+                                                  metadata::kMaxSnapshotGroupSize,
+                                                  request.snapshots_size()));
+  }
+  std::set<std::string> volumes;
+  for (const proto::SnapshotName& name : request.snapshots()) {
+    if (request.request_id() == 0 && name.transfer_id() == 0)
+      return absl::InvalidArgumentError("request_id and transfer_id are zero");
+    REMORA_RETURN_IF_ERROR(metadata::validate_volume_name(name.volume()));
+    REMORA_RETURN_IF_ERROR(metadata::validate_snapshot_name(name.name()));
+    if (!volumes.insert(name.volume()).second)
+      return absl::InvalidArgumentError(fmt::format("volume '{}' is named twice", name.volume()));
+  }
+  return absl::OkStatus();
+}
+
 void create_snapshots(Context context, const Lifetime& lifetime,
                       const proto::CreateSnapshotsRequest& request, const CommandLimits& limits,
                       ResultCallback<proto::SnapshotList> done) {
-  if (absl::Status status = validate_request(request); !status.ok()) return done(status);
   std::make_shared<SnapshotCreation>(context, lifetime, request, limits, std::move(done))
       ->start_attempt();
 }
