@@ -79,7 +79,12 @@ void EtcdClient::cancel_call(CallId id) {
 
 void EtcdClient::monitor_stream(CallId id, std::string probe_key) {
   pending_calls_.at(id).probe_key = std::move(probe_key);
+  record_progress(id);
   if (endpoints_.size() > 1 && !probe_timer_.is_running()) probe_stream_endpoints();
+}
+
+void EtcdClient::record_progress(CallId id) {
+  pending_calls_.at(id).progress_time = reactor_.get_time();
 }
 
 std::multimap<size_t, EtcdClient::PendingCall*> EtcdClient::list_monitored_streams() {
@@ -119,20 +124,33 @@ void EtcdClient::probe_endpoint(size_t endpoint_index, const std::string& key,
               kCallTimeout, endpoint_index);
 }
 
-// While no member answers, new streams would only add to etcd's load. The streams that move can
-// also overload their new member, so further failovers back off. See journal/real-fleet.md.
+// The streams that move can overload their new member, so further failovers back off, unless that
+// member delivers nothing. See journal/real-fleet.md.
+bool EtcdClient::may_fail_over(size_t endpoint_index) {
+  Instant progress_time = Instant::min();
+  for (const auto& [index, stream] : list_monitored_streams()) {
+    if (index == endpoint_index) progress_time = std::max(progress_time, stream->progress_time);
+  }
+  const bool has_stream = progress_time != Instant::min();
+  return has_stream && reactor_.get_time() >=
+                           std::min(next_failover_time_, progress_time + kStreamSilenceTimeout);
+}
+
+// While no member answers, new streams would only add to etcd's load.
 void EtcdClient::fail_over_streams(size_t failed_endpoint_index, const std::string& probe_key) {
-  if (reactor_.get_time() < next_failover_time_) return;
+  if (!may_fail_over(failed_endpoint_index)) return;
   for (size_t index = 0; index < endpoints_.size(); ++index) {
     if (index == failed_endpoint_index) continue;
     probe_endpoint(index, probe_key, [=, this](const absl::Status& status) {
       const Instant now = reactor_.get_time();
-      if (!status.ok() || now < next_failover_time_) return;
+      if (!status.ok() || !may_fail_over(failed_endpoint_index)) return;
       if (now > next_failover_time_ + kFailoverBackoffResetDelay) failover_backoff_.reset_delay();
       next_failover_time_ = now + failover_backoff_.draw_delay(reactor_);
       current_endpoint_index_ = index;
       for (const auto& [stream_index, stream] : list_monitored_streams()) {
-        if (stream_index == failed_endpoint_index) cancel_call(stream->id);
+        if (stream_index != failed_endpoint_index) continue;
+        stream->probe_key.clear();
+        cancel_call(stream->id);
       }
     });
   }

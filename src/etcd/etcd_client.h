@@ -30,6 +30,8 @@ class EtcdClient {
   // Longer than an election of etcd's leader, which takes 1 to 2 s.
   static constexpr Duration kCallTimeout = 3s;
   static constexpr Duration kProbeInterval = 5s;
+  // Distinguishes a member that hangs from an overloaded one, whose streams still deliver changes.
+  static constexpr Duration kStreamSilenceTimeout = 15s;
 
   EtcdClient(Reactor& reactor, std::vector<std::string> endpoints, const TlsFiles& files);
   ~EtcdClient();
@@ -65,6 +67,8 @@ class EtcdClient {
   // So the pending call `id` is cancelled once a linearizable read of `probe_key` fails on its
   // endpoint and succeeds on another, which later calls then use.
   void monitor_stream(CallId id, std::string probe_key);
+  // Call when the stream `id` has delivered a change.
+  void record_progress(CallId id);
 
  private:
   // Belongs to the queue's thread from submit_call() until finish_call(). It is the call's tag.
@@ -79,6 +83,7 @@ class EtcdClient {
     grpc::ClientContext context;
     std::unique_ptr<GrpcCall> call;
     std::string probe_key;  // Empty unless it is monitored. Only the reactor's thread uses it.
+    Instant progress_time;  // Of its last change, or its start. Only that thread uses it too.
     // Guarded by mutex_. The call is cancelled once both are set.
     bool is_cancel_requested = false;
     bool has_sent_headers = false;
@@ -91,6 +96,7 @@ class EtcdClient {
   std::multimap<size_t, PendingCall*> list_monitored_streams();  // By endpoint index.
   void probe_stream_endpoints();
   void probe_endpoint(size_t endpoint_index, const std::string& key, StatusCallback done);
+  bool may_fail_over(size_t endpoint_index);
   void fail_over_streams(size_t failed_endpoint_index, const std::string& probe_key);
   void set_cancellation_flag(PendingCall& pending, bool PendingCall::* flag);
   void wake_queue_thread();  // Requires mutex_.

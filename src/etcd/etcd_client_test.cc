@@ -63,7 +63,7 @@ TEST(EtcdVersionTest, CallsFailWithTheRefusedVersion) {
   }));
 }
 
-// While it is hung, it answers keepalives but no read, and its streams stay open and silent.
+// While it is hung, it answers keepalives but no read, and its streams stay open.
 class FakeMember final : public etcdserverpb::KV::Service, public etcdserverpb::Watch::Service {
  public:
   explicit FakeMember(const TlsFiles& files)
@@ -82,8 +82,9 @@ class FakeMember final : public etcdserverpb::KV::Service, public etcdserverpb::
                                               etcdserverpb::WatchRequest>* stream) override {
     has_stream = true;
     etcdserverpb::WatchResponse response;
-    response.add_events()->mutable_kv()->set_mod_revision(2);
-    for (; !context->IsCancelled(); std::this_thread::sleep_for(1ms)) {
+    mvccpb::KeyValue& change = *response.add_events()->mutable_kv();
+    for (int64_t revision = 2; !context->IsCancelled(); std::this_thread::sleep_for(1ms)) {
+      change.set_mod_revision(revision++);
       if (has_change) stream->Write(response);
     }
     return grpc::Status::OK;
@@ -111,7 +112,7 @@ TEST(EtcdProbeTest, WatchLeavesAMemberThatAppliesNoChanges) {
   EXPECT_TRUE(run_until(*reactor, [&] { return has_change; }));
 }
 
-TEST(EtcdProbeTest, WatchDoesNotChangeItsMemberTwiceWithinHalfAMinute) {
+TEST(EtcdProbeTest, WatchDoesNotLeaveASecondMemberThatDeliversChangesWithinHalfAMinute) {
   const TestAuthority authority;
   const TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
   FakeMember first(files);
@@ -126,10 +127,30 @@ TEST(EtcdProbeTest, WatchDoesNotChangeItsMemberTwiceWithinHalfAMinute) {
   initial_member.is_hung = true;
   ASSERT_TRUE(run_until(*reactor, [&] { return next_member.has_stream.load(); }));
   initial_member.has_stream = initial_member.is_hung = false;
-  next_member.is_hung = true;
-  const Instant end_time = reactor->get_time() + 2 * EtcdClient::kProbeInterval + 2s;
+  next_member.is_hung = next_member.has_change = true;
+  const Instant end_time =
+      reactor->get_time() + EtcdClient::kStreamSilenceTimeout + EtcdClient::kProbeInterval;
   ASSERT_TRUE(run_until(*reactor, [&] { return reactor->get_time() >= end_time; }));
   EXPECT_TRUE(!initial_member.has_stream || reactor->get_time() >= start_time + 30s);
+}
+
+// The backoff before the third failover exceeds the timeout of run_until().
+TEST(EtcdProbeTest, WatchLeavesEachMemberThatDeliversNothing) {
+  const TestAuthority authority;
+  const TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
+  FakeMember first(files);
+  FakeMember second(files);
+  const auto reactor = *Reactor::create();
+  const auto store = connect_etcd(*reactor, {first.server.endpoint, second.server.endpoint}, files);
+  const auto watch = store->watch("p/", [](const WatchUpdate&) {});
+  ASSERT_TRUE(run_until(*reactor, [&] { return first.has_stream || second.has_stream; }));
+  for (int failover_count = 0; failover_count < 3; ++failover_count) {
+    FakeMember& member = first.has_stream ? first : second;
+    FakeMember& next_member = first.has_stream ? second : first;
+    member.is_hung = true;
+    ASSERT_TRUE(run_until(*reactor, [&] { return next_member.has_stream.load(); }));
+    member.has_stream = member.is_hung = false;
+  }
 }
 
 }  // namespace

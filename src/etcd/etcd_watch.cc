@@ -143,6 +143,7 @@ void EtcdWatch::handle_response(const etcdserverpb::WatchResponse& response) {
                                  : convert_key_value(event.kv()));
   }
   if (update.changes.empty()) return;
+  client_->record_progress(stream_id_);
   if (coalesces_updates_) pause_after_burst();
   on_update_(update);
 }
