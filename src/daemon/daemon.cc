@@ -60,9 +60,10 @@ absl::StatusOr<std::unique_ptr<Daemon>> Daemon::create(const std::string& name,
   const auto revocations = std::make_shared<RevocationList>();
   REMORA_ASSIGN_OR_RETURN(daemon->network_, create_network(*daemon->reactor_, config.tls,
                                                            revocations, kHandshakeThreadCount));
-  daemon->etcd_ = connect_etcd(
-      *daemon->reactor_, config.etcd_endpoints, config.etcd_tls,
-      {.detects_restores = true, .coalesced_prefix = is_host ? metadata::kHostPrefix : "", .compacted_prefix = is_host ? "" : metadata::kVolumePrefix});
+  daemon->etcd_ = connect_etcd(*daemon->reactor_, config.etcd_endpoints, config.etcd_tls,
+                               {.detects_restores = true,
+                                .coalesced_prefix = is_host ? metadata::kHostPrefix : "",
+                                .compacted_prefix = is_host ? "" : metadata::kVolumePrefix});
   daemon->revocation_watch_ = watch_revocations(*daemon->etcd_, revocations);
   for (const std::string& path : config.relayed_client_paths) {
     // Without a relay, commands connect to the placement service themselves.
