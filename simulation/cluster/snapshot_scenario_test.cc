@@ -1,8 +1,11 @@
 // Scripted faults around snapshots. SnapshotChecker reports most failures.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "metadata/keys.h"
 #include "metadata/snapshots.h"
+#include "proto/admin.pb.h"
+#include "proto/volumes.pb.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -22,6 +25,23 @@ class SnapshotScenarioTest : public IdleClusterFixture {
   bool create_snapshot() {
     get_client().create_snapshots({volume});
     return wait_for_client();
+  }
+  bool delete_snapshot(int index) {
+    get_client().delete_snapshot(*volume, volume->record.snapshots(index));
+    return wait_for_client();
+  }
+  // `first_peer` misses the creation of a second snapshot and the deletion of the first.
+  void change_snapshots_of_detached_volume_without_peer() {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+    ASSERT_TRUE(create_snapshot());
+    ASSERT_TRUE(write_block(*owner));
+    ASSERT_TRUE(run_command(Command::kDetach, *owner));
+    ASSERT_TRUE(simulation->run_for(15s));
+    first_peer->get_key_values().set_reachable(false);
+    ASSERT_TRUE(create_snapshot());
+    ASSERT_TRUE(delete_snapshot(0));
+    ASSERT_TRUE(simulation->run_for(15s));
+    ASSERT_GT(first_peer->get_device().get_store()->get_usage().retained_bytes, 0);
   }
   // Returns only the volume's record to `entry`, so that no daemon sees the revision decrease.
   void roll_back_record(const KeyValue& entry) {
@@ -166,6 +186,70 @@ TEST_P(SnapshotScenarioTest, DeletionOfTheLastSnapshotFreesItsVersions) {
   get_client().delete_snapshot(*volume, volume->record.snapshots(0));
   ASSERT_TRUE(wait_for_client());
   EXPECT_TRUE(cluster->run_until([&] { return store.get_usage().retained_bytes == 0; }, 30s));
+}
+
+TEST_P(SnapshotScenarioTest, DeletionOfTheLastSnapshotFreesItsVersionsWhileTheOwnerIsDown) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(simulation->run_for(15s));
+  Store& store = *first_peer->get_device().get_store();
+  ASSERT_GT(store.get_usage().retained_bytes, 0);
+  owner->get_process().crash(CrashKind::kPowerLoss);
+  ASSERT_TRUE(delete_snapshot(0));
+  EXPECT_TRUE(cluster->run_until([&] { return store.get_usage().retained_bytes == 0; }, 30s));
+}
+
+TEST_P(SnapshotScenarioTest, IdleVolumeIsCutAgainAtTheSequenceOfADeletedSnapshot) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(delete_snapshot(0));
+  EXPECT_TRUE(create_snapshot());
+}
+
+TEST_P(SnapshotScenarioTest, MemberOfADetachedVolumeReceivesTheChangesThatItMissed) {
+  ASSERT_NO_FATAL_FAILURE(change_snapshots_of_detached_volume_without_peer());
+  stop_placement();
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(20s));
+  first_peer->get_key_values().set_reachable(true);
+  Store& store = *first_peer->get_device().get_store();
+  EXPECT_TRUE(cluster->run_until([&] { return store.get_usage().retained_bytes == 0; }, 30s));
+}
+
+TEST_P(SnapshotScenarioTest, VerificationUpdatesAMemberThatMissedASnapshot) {
+  ASSERT_NO_FATAL_FAILURE(change_snapshots_of_detached_volume_without_peer());
+  first_peer->get_key_values().set_reachable(true);
+  std::optional<absl::StatusOr<proto::VerifyVolumeResponse>> response;
+  proto::NamedVolumeRequest request;
+  request.set_name(volume->record.name());
+  simulation->get_operator().get_leader_channel().call(
+      rpc::kVerifyVolume, request, 20s, [&](auto result) { response = std::move(result); });
+  ASSERT_TRUE(cluster->run_until([&] { return response.has_value(); }, 30s));
+  ASSERT_EQ(response->status(), absl::OkStatus());
+  EXPECT_THAT((*response)->problems(), testing::IsEmpty());
+}
+
+TEST_P(SnapshotScenarioTest, DeletionSucceedsAfterARecoveryWithoutTheOwner) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  ASSERT_TRUE(create_snapshot());
+  owner->get_process().crash();
+  ASSERT_TRUE(simulation->get_metadata_loss().run_partial_recovery({owner->get_name()}));
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_TRUE(delete_snapshot(0));
+}
+
+TEST_P(SnapshotScenarioTest, DeletionSucceedsAfterTheOwnerHasFailedDuringItsTakeover) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(create_snapshot());
+  const uint64_t epoch = volume->record.epoch();
+  partition_hosts({owner}, {first_peer, second_peer, spare, second_spare});
+  owner->get_process().crash();
+  owner->start_daemon();
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.epoch() > epoch; }, 10s));
+  owner->get_process().crash();
+  ASSERT_TRUE(simulation->run_for(30s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(delete_snapshot(0)) << "G197", "G197");
 }
 
 TEST_P(SnapshotScenarioTest, ConcurrentDeletionsOfOneVolumeSucceed) {

@@ -33,9 +33,9 @@ TEST(ClonesTest, FlattenEndKeepsTheAncestorsOfEachExistingSnapshot) {
     EXPECT_EQ(get_ancestors(record, second).size(), 1);
     EXPECT_EQ(get_ancestors(record, later).size(), 0);
     EXPECT_EQ(get_ancestors(record).size(), 0);
-    remove_snapshot(record, first.id());
+    remove_snapshot(record, first.id(), /*commit_point=*/0);
     EXPECT_NE(find_required_parent(record), nullptr);
-    remove_snapshot(record, second.id());
+    remove_snapshot(record, second.id(), /*commit_point=*/0);
     EXPECT_EQ(find_required_parent(record), nullptr);
   }
 }

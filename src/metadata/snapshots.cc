@@ -128,10 +128,12 @@ absl::Status add_snapshot(proto::VolumeRecord& record, const proto::Snapshot& sn
   return absl::OkStatus();
 }
 
-void remove_snapshot(proto::VolumeRecord& record, uint64_t id) {
+void remove_snapshot(proto::VolumeRecord& record, uint64_t id, uint64_t commit_point) {
   auto& snapshots = *record.mutable_snapshots();
   const auto snapshot = std::ranges::find(snapshots, id, &proto::Snapshot::id);
   if (snapshot == snapshots.end()) return;
+  // Later cuts may belong to a creation in progress.
+  decide_snapshots_below(record, std::min(commit_point, snapshot->sequence() + 1));
   snapshots.erase(snapshot);
   decide_snapshots_below(record, record.last_end());
 }

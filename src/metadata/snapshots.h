@@ -51,7 +51,8 @@ absl::Status check_cluster_snapshot_count(int current_count, int added_count);
 // `snapshot` has the sequence of a cut in `epoch`. Fails with kAborted if that cut has expired.
 absl::Status add_snapshot(proto::VolumeRecord& record, const proto::Snapshot& snapshot,
                           uint64_t epoch);
-void remove_snapshot(proto::VolumeRecord& record, uint64_t id);
+// `commit_point` is one that a member has reported, or zero.
+void remove_snapshot(proto::VolumeRecord& record, uint64_t id, uint64_t commit_point);
 // Deletes the unlisted cuts below `committed_sequence`, which can itself still be cut.
 void decide_snapshots_below(proto::VolumeRecord& record, uint64_t committed_sequence);
 

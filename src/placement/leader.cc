@@ -32,7 +32,9 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
           store_, hosts_,
           [this](VolumeId volume) {
             if (is_elected_) reconciler_.handle_record_change(volume);
-            if (is_started_) dependents_.schedule_check(volume);
+            if (!is_started_) return;
+            dependents_.schedule_check(volume);
+            member_refresher_.schedule_check(volume);
           },
           [this] { start_if_ready(); }),
       arrivals_(loop,
@@ -67,6 +69,7 @@ void Leader::start_if_ready() {
   if (!is_elected_ || !is_ready() || std::exchange(is_started_, true)) return;
   monitor_.poll_all_hosts([this] { reconciler_.start(); });
   dependents_.start();
+  member_refresher_.start();
 }
 
 void Leader::handle_host_change(const HostView& host) {

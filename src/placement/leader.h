@@ -7,6 +7,7 @@
 #include "placement/commands/copy_limiter.h"
 #include "placement/commands/host_commands.h"
 #include "placement/commands/maintenance_commands.h"
+#include "placement/commands/member_refresher.h"
 #include "placement/commands/migration_commands.h"
 #include "placement/commands/snapshot_commands.h"
 #include "placement/commands/volume_commands.h"
@@ -62,6 +63,7 @@ class Leader {
   MaintenanceRegistry maintenance_;
   ControlPlaneGuard control_plane_;
   DependentsWriter dependents_{context_};
+  MemberRefresher member_refresher_{context_};
   VolumeCommands volume_commands_;
   AttachmentCommands attachment_commands_;
   MigrationCommands migration_commands_{context_};

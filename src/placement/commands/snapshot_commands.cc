@@ -5,6 +5,7 @@
 #include "metadata/unproven_records.h"
 #include "placement/commands/change_confirmation.h"
 #include "placement/commands/clone_transactions.h"
+#include "placement/commands/member_refresher.h"
 #include "placement/commands/snapshot_creation.h"
 #include "placement/commands/volume_inspection.h"
 #include "placement/commands/volume_update.h"
@@ -18,6 +19,34 @@ namespace {
 constexpr size_t kMaxPageVolumeCount = 16;
 constexpr int kMaxPageScanCount = 10'000;
 constexpr Duration kHostTimeout = 5s;
+
+// The members keep the cut of a deleted snapshot until the record has decided its sequence. That
+// needs a later commit, and an owner that is down cannot record one. Returns the highest commit
+// point among the first three answers, or zero if the record needs none.
+void fetch_commit_point(Context context, const proto::VolumeRecord& record,
+                        const proto::Snapshot& snapshot, Callback<void(uint64_t)> done) {
+  if (!record.has_attachment() || snapshot.sequence() <= record.snapshots_decided_through())
+    return done(0);
+  struct State {
+    Callback<void(uint64_t)> done;
+    uint64_t commit_point = 0;
+    int answer_count = 0;
+  };
+  const auto state = std::make_shared<State>(State{std::move(done)});
+  const auto reply = [state] {
+    if (state->done) std::exchange(state->done, {})(state->commit_point);
+  };
+  const auto inspect = [&](const proto::Member& member, const auto& finish) {
+    inspect_member(context, VolumeId(record.id()), member, [=](const auto& response) {
+      if (response.ok()) {
+        state->commit_point = std::max(state->commit_point, response->report().commit_point());
+        if (++state->answer_count == kCopyCount) reply();
+      }
+      finish();
+    });
+  };
+  run_in_parallel(record.members(), inspect, reply);
+}
 
 }  // namespace
 
@@ -132,7 +161,7 @@ void SnapshotCommands::delete_snapshot(const proto::SnapshotRequest& request,
 // Three hosts store the mark before any member drops the snapshot. So no recovery of the metadata
 // brings it back as usable.
 void SnapshotCommands::start_deletion(const proto::SnapshotRequest& request,
-                                       const CommandLimits& limits, EmptyCallback done) {
+                                      const CommandLimits& limits, EmptyCallback done) {
   const auto marked = std::make_shared<proto::Snapshot>();
   const auto mark = [request, marked,
                      id = context_.draw_id()](proto::VolumeRecord& record) -> absl::Status {
@@ -152,22 +181,25 @@ void SnapshotCommands::start_deletion(const proto::SnapshotRequest& request,
     return absl::OkStatus();
   };
   auto remove = [this, marked, limits](const VersionedVolume& volume, EmptyCallback done) {
-    remove_snapshot(volume, *marked, limits, std::move(done));
+    fetch_commit_point(context_, volume.record, *marked,
+                       [=, this, done = std::move(done)](uint64_t commit_point) mutable {
+                         remove_snapshot(volume, *marked, commit_point, limits, std::move(done));
+                       });
   };
   change_record(request.name(), limits, mark, confirm_before(on_success(std::move(done), remove)));
 }
 
 void SnapshotCommands::remove_snapshot(const VersionedVolume& volume,
-                                       const proto::Snapshot& snapshot, const CommandLimits& limits,
-                                       EmptyCallback done) {
-  const auto remove = [snapshot](proto::VolumeRecord& record) {
+                                       const proto::Snapshot& snapshot, uint64_t commit_point,
+                                       const CommandLimits& limits, EmptyCallback done) {
+  const auto remove = [snapshot, commit_point](proto::VolumeRecord& record) {
     const proto::Snapshot* current = metadata::find_snapshot(record, snapshot.id());
     if (current != nullptr && current->deletion_id() != snapshot.deletion_id()) {
       return absl::AbortedError(
           fmt::format("a loss of etcd's data has undone the deletion of snapshot '{}'; repeat it",
                       metadata::format_snapshot_name(record.name(), snapshot.name())));
     }
-    metadata::remove_snapshot(record, snapshot.id());
+    metadata::remove_snapshot(record, snapshot.id(), commit_point);
     return absl::OkStatus();
   };
   const auto reply = [](const VersionedVolume&, EmptyCallback done) { done(proto::Empty()); };

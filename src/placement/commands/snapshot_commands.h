@@ -45,7 +45,7 @@ class SnapshotCommands {
   void start_deletion(const proto::SnapshotRequest& request, const CommandLimits& limits,
                       EmptyCallback done);
   void remove_snapshot(const VersionedVolume& volume, const proto::Snapshot& snapshot,
-                       const CommandLimits& limits, EmptyCallback done);
+                       uint64_t commit_point, const CommandLimits& limits, EmptyCallback done);
   void update_export(const proto::SnapshotRequest& request, const VersionedVolume& volume,
                      AttachmentCallback done);
   void poll_rollback(const proto::VolumeUpdate& update, const std::string& host,

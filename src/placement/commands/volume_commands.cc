@@ -356,9 +356,9 @@ void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, Statu
 void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
                                    ResultCallback<proto::VerifyVolumeResponse> done) {
   read_current_volume(context_, request.name(),
-                      on_success(std::move(done), [this](VersionedVolume volume, auto done) {
-                        verify_copies(context_, verification_limiter_, verifications_,
-                                      std::move(volume.record), std::move(done));
+                      on_success(std::move(done), [this](const VersionedVolume& volume, auto done) {
+                        verify_copies(context_, verification_limiter_, verifications_, volume,
+                                      std::move(done));
                       }));
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metadata/snapshots.h"
+#include "placement/commands/member_refresher.h"
 #include "placement/commands/slice_comparison.h"
 #include "placement/state/continuation.h"
 #include "proto/conversions.h"
@@ -223,14 +224,16 @@ class Verification : public std::enable_shared_from_this<Verification> {
 }  // namespace
 
 void verify_copies(Context context, ReadLimiter& limiter, RunningVerifications& running,
-                   proto::VolumeRecord record, ResultCallback<proto::VerifyVolumeResponse> done) {
+                   const VersionedVolume& volume,
+                   ResultCallback<proto::VerifyVolumeResponse> done) {
   std::erase_if(running, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<bool>& flag = running[VolumeId(record.id())];
+  std::weak_ptr<bool>& flag = running[VolumeId(volume.record.id())];
   if (const auto is_cancelled = flag.lock()) *is_cancelled = true;
   const auto verification =
-      std::make_shared<Verification>(context, limiter, std::move(record), std::move(done));
+      std::make_shared<Verification>(context, limiter, volume.record, std::move(done));
   flag = verification->get_cancellation_flag();
-  verification->start();
+  // The verification itself reports a member that does not answer.
+  refresh_members(context, volume, [verification](const absl::Status&) { verification->start(); });
 }
 
 }  // namespace remora::placement

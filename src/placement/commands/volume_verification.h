@@ -17,6 +17,6 @@ using RunningVerifications = std::map<VolumeId, std::weak_ptr<bool>>;
 // unless it was removed meanwhile. Cancels an earlier verification of the volume, whose caller may
 // have gone; that one fails with kAborted.
 void verify_copies(Context context, ReadLimiter& limiter, RunningVerifications& running,
-                   proto::VolumeRecord record, ResultCallback<proto::VerifyVolumeResponse> done);
+                   const VersionedVolume& volume, ResultCallback<proto::VerifyVolumeResponse> done);
 
 }  // namespace remora::placement

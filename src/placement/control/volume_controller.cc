@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "io/backoff.h"
+#include "metadata/generation.h"
 #include "metadata/unproven_records.h"
 #include "placement/control/volume_condition.h"
 #include "replication/record/record_changes.h"
@@ -86,12 +87,18 @@ bool lacks_replica(const MemberView& member) {
 // Only an owner knows which members are complete, and can fill or replace one. So this holds
 // whatever the record lists. The guest's host takes the volume back when it returns.
 // A destination may lack the proof of a release, which only a takeover can find.
+// A recovery has sealed the guest's epoch, and the members store no change until another opens.
 bool needs_deputy(Context context, const proto::VolumeRecord& record, const HostView& guest_host) {
   if (is_host_being_fenced(record, guest_host.name)) return true;
   const bool has_destination =
       context.hosts.get_host(context.catalog.get_destination(record)).is_up;
+  const Epoch epoch(record.epoch());
+  const bool is_unclaimed_since_recovery =
+      has_running_takeover(record) &&
+      epoch == metadata::get_first_epoch(metadata::get_generation(epoch));
+  const bool is_urgent = has_destination || is_unclaimed_since_recovery;
   return !guest_host.is_up && (guest_host.is_absent || guest_host.is_retiring ||
-                               (has_destination && !guest_host.is_awaiting_poll));
+                               (is_urgent && !guest_host.is_awaiting_poll));
 }
 
 bool must_move_deputy(const proto::VolumeRecord& record, const HostTable& hosts) {
