@@ -9,8 +9,8 @@
   block's highest version, and answers when the joint coverage reaches from there to the commit point. That also serves extents and the
   merges of partial writes. Members of 0.5.0 answer such requests.
 - **Cost:** none for other reads. These ones run at the rate of repairs, and may first wait for a heartbeat.
-- **Not fixed:** `volume export` and snapshot reads use their own readers, which still need one complete member. `WritesThatOnlySparesHoldAreExported` shows that.
-- **Tests:** `WritesThatOnlySparesHoldAreReadable`, and the mutation `merged_read_needs_coverage`.
+- **Exports and snapshots** had their own readers, which still needed one complete member. They now use the same `SliceMerger` ([G108](G106-G108-P26-second-read-path.md)).
+- **Tests:** `WritesThatOnlySparesHoldAreReadable`, `WritesThatOnlySparesHoldAreExported`, and the mutation `merged_read_needs_coverage`.
 
 ## Rejected
 

@@ -1,4 +1,6 @@
 // Scripted races and faults around clones. The checkers report most failures.
+#include <gmock/gmock.h>
+
 #include "metadata/clones.h"
 #include "metadata/dependents.h"
 #include "metadata/keys.h"
@@ -20,8 +22,8 @@ class CloneScenarioTest : public IdleClusterFixture {
     return *source.record.snapshots().rbegin();
   }
   // Makes `volume` a clone of the written volume, which becomes `parent`.
-  void start_clone() {
-    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  void start_clone(size_t host_count = 6) {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(host_count));
     parent = volume;
     for (const SectorRange& window : parent->data.get_windows())
       cluster->find_guest(*parent)->schedule_request(RequestKind::kWrite, window);
@@ -108,6 +110,28 @@ class CloneScenarioTest : public IdleClusterFixture {
           return lineage.has_flattened_sequence() && !lineage.is_flattening();
         },
         20s);
+  }
+
+  // Returns two hosts without a copy of the parent. The clone is attached to the first.
+  std::array<Host*, 2> start_distant_clone() {
+    start_clone(10);
+    std::vector<Host*> others;
+    for (const auto& host : cluster->hosts) {
+      if (std::ranges::count(parent->record.members(), host->get_name(), &proto::Member::host) == 0)
+        others.push_back(host.get());
+    }
+    EXPECT_TRUE(run_command(Command::kMigrate, *others.at(0)));
+    EXPECT_TRUE(simulation->run_for(10s));
+    return {others.at(0), others.at(1)};
+  }
+  void disconnect_etcd() {
+    for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(false);
+  }
+  bool read_inherited_block(const Host& host) {
+    const uint64_t end = volume->data.get_windows().back().end;
+    Guest& guest = *host.get_guests().begin()->second;
+    guest.schedule_request(RequestKind::kRead, {end - 1, end});
+    return simulation->run_for(1s) && guest.is_idle();
   }
 
   MonitoredVolume* parent = nullptr;
@@ -447,6 +471,43 @@ TEST_P(CloneScenarioTest, FlattenContinuesAfterACrashOfTheOwner) {
   first_peer->get_process().crash(CrashKind::kPowerLoss);
   check_recovery_after_healing();
   EXPECT_TRUE(wait_for_flatten());
+}
+
+TEST_P(CloneScenarioTest, InheritedBlocksNeedNoEtcdAfterASwitchover) {
+  allows_clock_drift = false;  // Over a long preparation, it causes a takeover, which needs etcd.
+  const auto [source, destination] = start_distant_clone();
+  ASSERT_TRUE(run_command(Command::kPrepareMigration, *destination));
+  ASSERT_TRUE(simulation->run_for(150s));  // The cache closes unused ancestors.
+  disconnect_etcd();
+  ASSERT_TRUE(write_block(*destination));
+  EXPECT_TRUE(read_inherited_block(*destination));
+}
+
+TEST_P(CloneScenarioTest, MigrationNeedsADestinationThatReachesTheParent) {
+  const auto [source, destination] = start_distant_clone();
+  partition_hosts({destination}, {owner, first_peer, second_peer});
+  for (const Command command : {Command::kPrepareMigration, Command::kMigrate}) {
+    EXPECT_FALSE(run_command(command, *destination));
+    EXPECT_THAT(simulation->get_operator().get_last_status().message(),
+                testing::HasSubstr("cannot read its ancestor"));
+    ASSERT_TRUE(simulation->run_for(1s));
+    EXPECT_EQ(&get_owner(), source);
+  }
+  get_fabric().heal_partitions();
+  EXPECT_TRUE(run_command(Command::kMigrate, *destination));
+}
+
+TEST_P(CloneScenarioTest, InheritedBlocksNeedNoEtcdAfterTheParentHasMoved) {
+  const auto [source, unused_host] = start_distant_clone();
+  for (Host* host : {owner, first_peer, spare, second_spare})
+    simulation->get_operator().set_draining(host->get_name(), true);
+  ASSERT_TRUE(simulation->run_for(60s));
+  for (Host* host : {owner, first_peer})
+    ASSERT_EQ(std::ranges::count(parent->record.members(), host->get_name(), &proto::Member::host),
+              0);
+  disconnect_etcd();
+  second_peer->get_process().crash();
+  EXPECT_TRUE(read_inherited_block(*source));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CloneScenarioTest, testing::Range<uint64_t>(1, 4));

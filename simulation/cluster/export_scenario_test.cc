@@ -317,7 +317,6 @@ TEST_P(ExportScenarioTest, FailsWithTheCauseIfTheOwnerStaysUnreachable) {
   EXPECT_THAT(wait_for_error(), HasSubstr("no progress for 60 s: cannot follow volume"));
 }
 
-// Known issue G150: an export needs one member that has all committed writes of a chunk.
 TEST_P(ExportScenarioTest, WritesThatOnlySparesHoldAreExported) {
   ASSERT_NO_FATAL_FAILURE(start_cluster(6, remove_random_delays));
   ASSERT_TRUE(simulation->run_for(10s));
@@ -339,8 +338,7 @@ TEST_P(ExportScenarioTest, WritesThatOnlySparesHoldAreExported) {
     return cluster->run_until([&] { return client->results.has_value(); }, 60s) &&
            client->results->ok();
   };
-  const bool is_exported = run_export();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_exported) << "G150", "G150");
+  EXPECT_TRUE(run_export());
   for (const auto& host : cluster->hosts) host->get_device().set_full(false);
   EXPECT_TRUE(run_export());
 }

@@ -14,7 +14,8 @@ class IdleClusterFixture : public ScenarioFixture {
   // fourth and a fifth host.
   // Latencies are short and no message is lost, so that the script alone orders the events.
   void start_idle_cluster(size_t host_count) {
-    ASSERT_NO_FATAL_FAILURE(start_cluster(host_count, [](Parameters& parameters) {
+    ASSERT_NO_FATAL_FAILURE(start_cluster(host_count, [this](Parameters& parameters) {
+      parameters.has_clock_drift &= allows_clock_drift;
       parameters.placement_count = 1;
       parameters.network = {};
       parameters.key_values = {};
@@ -100,6 +101,7 @@ class IdleClusterFixture : public ScenarioFixture {
     EXPECT_TRUE(simulation->check_recovery());
   }
 
+  bool allows_clock_drift = true;
   // The hosts' roles after start_idle_cluster().
   Host* owner = nullptr;
   Host* first_peer = nullptr;

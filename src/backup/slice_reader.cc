@@ -65,25 +65,37 @@ void SliceReader::advance_cursor(Cursor& cursor) {
   request_slice(cursor);
 }
 
-void SliceReader::request_slice(Cursor& cursor) {
-  if (!context_.lagging_volumes.empty()) {
-    return cursor.timer.start(kBacklogDelay, [this, &cursor] { request_slice(cursor); });
-  }
-  const proto::Member* member = choose_member(cursor);
-  if (member == nullptr) return retry_slice(cursor);
+proto::FillRequest SliceReader::make_request(const Cursor& cursor) const {
   proto::FillRequest request;
-  *request.mutable_source() = metadata::make_replica_address(VolumeId(record_.id()), *member);
   request.set_first_block(cursor.blocks.begin.value());
   request.set_end_block(cursor.request_end_block.value());
   request.set_omit_data(omits_data_);
   request.set_chunk_count(get_chunk_count(record_.size_bytes()));
   *request.mutable_known_versions() =
       encode_intervals(SequenceSet(Sequence(1), known_through_ + 1));
+  return request;
+}
+
+std::shared_ptr<rpc::Channel> SliceReader::share_channel(const proto::Member& member) const {
+  return context_.channels.share_channel(
+      member.host(), rpc::Route::to_store(StoreId(member.store_id()), rpc::TrafficClass::kCopy));
+}
+
+void SliceReader::request_slice(Cursor& cursor) {
+  if (!context_.lagging_volumes.empty()) {
+    return cursor.timer.start(kBacklogDelay, [this, &cursor] { request_slice(cursor); });
+  }
+  const proto::Member* member = choose_member(cursor);
+  if (member == nullptr) return retry_slice(cursor);
+  proto::FillRequest request = make_request(cursor);
+  *request.mutable_source() = metadata::make_replica_address(VolumeId(record_.id()), *member);
   Source& source = sources_[member->replica_id()];
   ++source.pending_count;
-  auto handle_reply = [this, &cursor, &source, replica_id = member->replica_id()](
+  auto handle_reply = [this, &cursor, &source, replica_id = member->replica_id(),
+                       slice_count = cursor.slice_count](
                           const absl::StatusOr<proto::FillResponse>& slice, Bytes data) {
     --source.pending_count;
+    if (cursor.slice_count != slice_count) return;  // The merger was faster.
     const BlockIndex end_block(slice.ok() ? slice->end_block() : 0);
     if (end_block <= cursor.blocks.begin || end_block > cursor.request_end_block ||
         !listener_.handle_slice(cursor.blocks.begin, *slice, data)) {
@@ -98,15 +110,38 @@ void SliceReader::request_slice(Cursor& cursor) {
       } else {
         cursor.failure_counts.clear();  // Otherwise this member would remain the first choice.
       }
+      if (slice.ok() && ++cursor.rejection_count >= kCopyCount) merge_slices(cursor);
       return retry_slice(cursor);
     }
-    context_.stall_duration = {};
-    scanned_bytes_ += (end_block - std::exchange(cursor.blocks.begin, end_block)) * kBlockBytes;
-    scanned_bytes_ == range_bytes_ ? std::exchange(done_, {})() : advance_cursor(cursor);
+    cursor.rejection_count = 0;
+    finish_slice(cursor, end_block);
   };
-  const auto route = rpc::Route::to_store(StoreId(member->store_id()), rpc::TrafficClass::kCopy);
-  context_.channels.share_channel(member->host(), route)
-      ->call_with_data(rpc::kFill, request, kSliceTimeout, lifetime_.guard(handle_reply));
+  share_channel(*member)->call_with_data(rpc::kFill, request, kSliceTimeout,
+                                         lifetime_.guard(handle_reply));
+}
+
+void SliceReader::merge_slices(Cursor& cursor) {
+  if (!cursor.merger) {
+    cursor.merger.emplace(context_.loop, make_request(cursor), [this, &cursor] {
+      std::string data;
+      const proto::FillResponse slice = cursor.merger->encode_slice(data);
+      if (listener_.handle_slice(cursor.blocks.begin, slice, view_text(data)))
+        finish_slice(cursor, BlockIndex(slice.end_block()));
+    });
+  }
+  for (const proto::Member& member : record_.members()) {
+    cursor.merger->request_slice(*share_channel(member),
+                                 metadata::make_replica_address(VolumeId(record_.id()), member));
+  }
+}
+
+void SliceReader::finish_slice(Cursor& cursor, BlockIndex end_block) {
+  ++cursor.slice_count;
+  cursor.merger.reset();
+  cursor.timer.cancel();
+  context_.stall_duration = {};
+  scanned_bytes_ += (end_block - std::exchange(cursor.blocks.begin, end_block)) * kBlockBytes;
+  scanned_bytes_ == range_bytes_ ? std::exchange(done_, {})() : advance_cursor(cursor);
 }
 
 void SliceReader::retry_slice(Cursor& cursor) {

@@ -4,13 +4,14 @@
 
 #include "backup/export_context.h"
 #include "base/interval_set.h"
-#include "proto/peer.pb.h"
+#include "replication/protocol/slice_merger.h"
 
 namespace remora::backup {
 
 // Reads block ranges of one volume with fill requests, spread over its full members. Repeats a
 // slice that fails or is rejected, on another member if there is one. A damaged block fails its
-// whole slice, so each such failure halves the request, down to one block.
+// whole slice, so each such failure halves the request, down to one block. After repeated
+// rejections, a SliceMerger of all members runs beside the further attempts.
 class SliceReader {
  public:
   class Listener {
@@ -44,6 +45,9 @@ class SliceReader {
     BlockSet::Interval blocks;
     BlockIndex request_end_block;
     std::map<uint64_t, int> failure_counts;  // Of consecutive kDataLoss replies, by replica id.
+    int rejection_count = 0;                 // Since the last slice that one member supplied.
+    uint64_t slice_count = 0;
+    std::optional<SliceMerger> merger;
     Timer timer;
   };
   struct Source {
@@ -53,7 +57,11 @@ class SliceReader {
 
   void start_cursors(BlockSet::Interval range, Callback<void()> done);
   void advance_cursor(Cursor& cursor);
+  proto::FillRequest make_request(const Cursor& cursor) const;
+  std::shared_ptr<rpc::Channel> share_channel(const proto::Member& member) const;
   void request_slice(Cursor& cursor);
+  void merge_slices(Cursor& cursor);
+  void finish_slice(Cursor& cursor, BlockIndex end_block);
   void retry_slice(Cursor& cursor);
   const proto::Member* choose_member(Cursor& cursor);
 

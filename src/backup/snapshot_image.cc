@@ -50,8 +50,10 @@ class NonzeroBlockVisitor final : public ImageWriter {
 
 }  // namespace
 
-SnapshotImage::SnapshotImage(SnapshotAccess& access, const metadata::Ancestors& layers)
+SnapshotImage::SnapshotImage(SnapshotAccess& access, const metadata::Ancestors& layers,
+                             proto::FillPurpose purpose)
     : access_(access),
+      purpose_(purpose),
       name_(layers[0].name()),
       end_block_(divide_rounding_up(layers[0].size_bytes(), kBlockBytes)),
       channels_(access.get_loop(), access.get_network(),
@@ -68,8 +70,10 @@ std::unique_ptr<MemberSnapshotReader> SnapshotImage::open_layer(const proto::Anc
     for (const proto::HostRecord& host : sources->hosts()) addresses_[host.name()] = host.address();
     done(sources->record());
   };
-  return std::make_unique<MemberSnapshotReader>(access_.get_loop(), channels_, "",
-                                                make_snapshot(layer), load_record);
+  auto reader = std::make_unique<MemberSnapshotReader>(access_.get_loop(), channels_, "",
+                                                       make_snapshot(layer), load_record);
+  reader->set_copy_purpose(purpose_);
+  return reader;
 }
 
 SnapshotReader::Completion SnapshotImage::make_completion(RequestPointer request) const {

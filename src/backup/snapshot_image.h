@@ -29,8 +29,10 @@ class SnapshotAccess {
 // The content of a snapshot, read from the members of its volume and of its ancestors. Blocks.
 class SnapshotImage final : public ImageReader {
  public:
-  // The first of `layers` is the snapshot, and the others are its ancestors.
-  SnapshotImage(SnapshotAccess& access, const metadata::Ancestors& layers);
+  // The first of `layers` is the snapshot, and the others are its ancestors. Reads obey the
+  // members' copy rate for `purpose`.
+  SnapshotImage(SnapshotAccess& access, const metadata::Ancestors& layers,
+                proto::FillPurpose purpose = proto::FILL_PURPOSE_OTHER);
 
   BlockSet get_all_blocks() const { return {{}, end_block_}; }
   // Writes those of `blocks` that were written or zeroed after `since`, in ascending order.
@@ -69,6 +71,7 @@ class SnapshotImage final : public ImageReader {
                             BlockSet* damaged_blocks) const;
 
   SnapshotAccess& access_;
+  const proto::FillPurpose purpose_;
   const std::string name_;
   const BlockIndex end_block_;
   std::map<std::string, std::string> addresses_;  // By host.

@@ -69,7 +69,8 @@ class Salvage {
  public:
   Salvage(ClusterAccess& access, recovery::ReplicaReader& reader, recovery::SalvageSurvey survey)
       : reader_(reader), survey_(std::move(survey)), merger_(reader, survey_) {
-    if (!survey_.ancestors.empty()) parent_.emplace(access, survey_.ancestors);
+    if (!survey_.ancestors.empty())
+      parent_.emplace(access, survey_.ancestors, proto::FILL_PURPOSE_REPAIR);
   }
 
   absl::Status copy_chunks(ChunkMerger::RangeWriter write_range) {

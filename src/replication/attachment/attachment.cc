@@ -1,5 +1,6 @@
 #include "replication/attachment/attachment.h"
 
+#include "metadata/clones.h"
 #include "replication/protocol/command_deadline.h"
 #include "rpc/peer_errors.h"
 
@@ -195,7 +196,10 @@ void Attachment::execute_effect(EnterState effect) {
   queue_.set_owner(nullptr);
   forwarding_reader_.reset();
   if (effect.state != AttachmentState::kSwitching) source_channel_.reset();
-  if (effect.state != AttachmentState::kPrepared) member_channels_.clear();
+  if (effect.state != AttachmentState::kPrepared) {
+    member_channels_.clear();
+    ancestor_probe_.reset();
+  }
   owner_.reset();
 }
 
@@ -211,6 +215,11 @@ void Attachment::execute_effect(ScheduleDisconnectionCheck) {
 
 void Attachment::execute_effect(ScheduleRestorationEnd) {
   restoration_timer_.start(Duration::zero(), [this] { dispatch_event(RestorationEnded{}); });
+}
+
+void Attachment::probe_ancestors(StatusCallback done) {
+  if (metadata::get_ancestors(probed_record_).empty()) return done(absl::OkStatus());
+  ancestor_probe_.emplace(host_, probed_record_, std::move(done));
 }
 
 void Attachment::probe_members(StatusCallback done) {
@@ -231,10 +240,15 @@ void Attachment::schedule_member_probe() {
 }
 
 void Attachment::execute_effect(const SendPreparation& effect) {
-  if (effect.request.is_renewal() || effect.request.successor().is_abort())
+  if (effect.request.is_renewal() || effect.request.successor().is_abort()) {
+    probe_ancestors([](const absl::Status&) {});
     return send_preparation(effect);
-  probe_members([this, effect](const absl::Status& status) {
+  }
+  const auto finish_probes = [this, effect](const absl::Status& status) {
     status.ok() ? send_preparation(effect) : dispatch_event(PreparationAnswered{status});
+  };
+  probe_ancestors([this, finish_probes](const absl::Status& status) {
+    status.ok() ? probe_members(finish_probes) : finish_probes(status);
   });
 }
 
@@ -265,7 +279,17 @@ void Attachment::execute_effect(ForwardReads) {
   schedule_member_probe();
 }
 
+// After a preparation the guest may already run here, and waiting for an ancestor would stop its
+// writes too.
 void Attachment::execute_effect(const SendRelease& effect) {
+  if (!effect.request.has_direct()) return probe_before_release(effect);
+  probe_ancestors([this, effect](const absl::Status& status) {
+    status.ok() ? probe_before_release(effect)
+                : dispatch_event(MembersUnreachable{status, /*is_source_reachable=*/false});
+  });
+}
+
+void Attachment::probe_before_release(const SendRelease& effect) {
   if (effect.is_retry || host_.loop.get_time() < probe_expiry_time_) return send_release(effect);
   probe_members([this, effect](const absl::Status& status) {
     const bool is_source_reachable = member_probe_->has_answered(get_source_host());

@@ -6,6 +6,7 @@
 #include "replication/attachment/attachment_machine.h"
 #include "replication/attachment/forwarding_reader.h"
 #include "replication/attachment/guest_queue.h"
+#include "replication/owner/ancestor_probe.h"
 
 namespace remora {
 
@@ -137,9 +138,11 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   }
   void handle_disconnection();
   void create_owner(const metadata::VersionedVolume& volume);
+  void probe_ancestors(StatusCallback done);
   void probe_members(StatusCallback done);
   void schedule_member_probe();
   void send_preparation(const attachment_effect::SendPreparation& effect);
+  void probe_before_release(const attachment_effect::SendRelease& effect);
   void send_release(const attachment_effect::SendRelease& effect);
   void dispatch_event(const AttachmentEvent& event);
   void execute_effect(attachment_effect::EnterState effect);
@@ -171,6 +174,7 @@ class Attachment final : public BlockDevice, private Owner::Listener {
 
   proto::VolumeRecord probed_record_;  // The last one that it has seen.
   bool adds_local_member_ = false;     // Its preparation does, which `probed_record_` may lack.
+  std::optional<AncestorProbe> ancestor_probe_;  // Remains while it is prepared.
   std::optional<MemberProbe> member_probe_;
   Instant probe_expiry_time_ = Instant::min();  // Until then, a release needs no further probe.
   Timer probe_timer_{host_.loop};

@@ -352,6 +352,7 @@ void Member::trim_spare(Sequence through) {
   trimmed_through_ = std::max(trimmed_through_, through);
   if (through == Sequence() || make_report().is_empty()) return;
   fill_source_.cancel_slices();
+  snapshot_source_.cancel_reads();
   replica_.trim(through);
 }
 
@@ -374,7 +375,7 @@ void Member::handle_fill(const proto::FillRequest& request, rpc::Responder respo
 void Member::handle_snapshot_read(const proto::ReadSnapshotRequest& request,
                                   rpc::Responder responder) {
   if (has_lost_writes_) return responder.fail(make_lost_writes_error());
-  serve_snapshot_read(replica_, request, std::move(responder));
+  snapshot_source_.serve_read(request, std::move(responder));
 }
 
 void Member::handle_inspect(rpc::Responder responder) {

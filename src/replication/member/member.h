@@ -107,6 +107,7 @@ class Member {
   SlotPool<rpc::Responder> pending_appends_;
   RequestRateMeter request_rate_;
   FillSource fill_source_;
+  SnapshotSource snapshot_source_{replica_, context_.send_throttle};
   FillTarget fill_target_;
   Lifetime lifetime_;
 };

@@ -36,6 +36,36 @@ TEST_P(MemberTest, HoldsABoundedNumberOfRepliesWhileTheDeviceHangs) {
   EXPECT_EQ(reply_counts[absl::StatusCode::kOk], held_count + 1);
 }
 
+TEST_P(MemberTest, TrimFailsARunningSnapshotRead) {
+  MemberContext context{host, *store, {process, {kGiB, kGiB}}};
+  Replica& replica = *sources[0];
+  replica.merge_snapshots({{kOrderedSequence}, kOrderedSequence});
+  write_run(replica, {BlockIndex(0), 1, kOrderedSequence});
+  Member member(context, replica, /*is_unconfirmed=*/false);
+  bool is_trim_due = false;
+  server.add_handler(rpc::kReadSnapshot, [&](const auto& request, rpc::Responder responder) {
+    member.handle_snapshot_read(request, std::move(responder));
+    proto::HeartbeatRequest heartbeat;
+    heartbeat.set_role(proto::ROLE_SPARE);
+    heartbeat.set_trim_through(kOrderedSequence.value());
+    if (is_trim_due) member.handle_heartbeat(heartbeat, {});
+  });
+  rpc::Channel channel(process, "host1", [this] { return open_stream(); });
+  const auto read_block = [&] {
+    proto::ReadSnapshotRequest request;
+    request.set_sequence(kOrderedSequence.value());
+    request.set_block_count(1);
+    absl::Status status = absl::DeadlineExceededError("no reply");
+    channel.call(rpc::kReadSnapshot, request, rpc::kNoTimeout,
+                 [&](const auto& response) { status = response.status(); });
+    scheduler.run_for(1s);
+    return status.code();
+  };
+  EXPECT_EQ(read_block(), absl::StatusCode::kOk);
+  is_trim_due = true;
+  EXPECT_EQ(read_block(), absl::StatusCode::kUnavailable);
+}
+
 INSTANTIATE_TEST_SUITE_P(OneChunk, MemberTest, testing::Values(1));
 
 }  // namespace

@@ -5,9 +5,9 @@
 #include "replication/owner/block_reader.h"
 #include "replication/owner/merged_read.h"
 #include "replication/owner/read_heat.h"
-#include "replication/owner/read_hedging.h"
 #include "replication/owner/read_lease.h"
 #include "replication/owner/write_stream.h"
+#include "replication/protocol/read_hedging.h"
 
 namespace remora {
 

@@ -34,19 +34,20 @@ proto::ReadSnapshotResponse encode_listing(const BlockListing& listing) {
   return response;
 }
 
-std::vector<BlockExtent> make_extents(BlockIndex first_block, const BlockListing& listing) {
+std::vector<BlockExtent> make_extents(BlockIndex first_block, const BlockListing& listing,
+                                      bool marks_unwritten) {
+  const uint64_t unwritten_state = marks_unwritten ? BlockExtent::kUnwritten : 1;
   std::vector<BlockExtent> extents;
-  const auto extend_to = [&](BlockIndex end_block, bool is_hole) {
+  const auto extend_to = [&](BlockIndex end_block, uint64_t state) {
     if (end_block == first_block) return;
-    if (extents.empty() || (extents.back().is_hole != 0) != is_hole)
-      extents.push_back({0, is_hole});
+    if (extents.empty() || extents.back().is_hole != state) extents.push_back({0, state});
     extents.back().block_count += end_block - std::exchange(first_block, end_block);
   };
   for (const BlockRun& run : listing.runs) {
-    extend_to(run.first_block, true);
-    extend_to(run.first_block + run.block_count, run.is_zero);
+    extend_to(run.first_block, unwritten_state);
+    extend_to(run.first_block + run.block_count, uint64_t{run.is_zero});
   }
-  extend_to(listing.end_block, true);
+  extend_to(listing.end_block, unwritten_state);
   return extents;
 }
 

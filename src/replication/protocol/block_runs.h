@@ -18,7 +18,8 @@ absl::StatusOr<BlockRun> decode_run(const proto::BlockRun& message, BlockIndex f
 
 proto::ReadSnapshotResponse encode_listing(const BlockListing& listing);
 // Describes the blocks from `first_block` to the end of `listing`.
-std::vector<BlockExtent> make_extents(BlockIndex first_block, const BlockListing& listing);
+std::vector<BlockExtent> make_extents(BlockIndex first_block, const BlockListing& listing,
+                                      bool marks_unwritten = false);
 
 proto::SnapshotSet encode_snapshot_set(const SnapshotSet& snapshots);
 SnapshotSet decode_snapshot_set(const proto::SnapshotSet& message);

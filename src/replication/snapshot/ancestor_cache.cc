@@ -14,8 +14,9 @@ using Message = proto::ReadSnapshotRequest;
 
 // Selects the cache's thread. The ids of volumes are random.
 constexpr VolumeId kCacheRouteId(1);
-constexpr Duration kRequestTimeout = 30s;
-constexpr Duration kSweepInterval = 2 * kRequestTimeout;
+constexpr Duration kKeepaliveInterval = 30s;
+constexpr Duration kWaitLogDelay = 30s;
+constexpr Duration kSweepInterval = 2 * kKeepaliveInterval;
 
 class CacheClient final : public SnapshotReader {
  public:
@@ -36,10 +37,13 @@ class CacheClient final : public SnapshotReader {
  private:
   // The cache then knows the ancestor's members, so that reads continue while etcd is down.
   void keep_source_open() {
-    list_blocks({BlockIndex(0), BlockIndex(1)}, Sequence(),
-                [this](IoError, const BlockListing&, Bytes) {
-                  keepalive_timer_.start(kRequestTimeout, [this] { keep_source_open(); });
-                });
+    proto::ReadAncestorRequest request;
+    *request.mutable_ancestor() = ancestor_;
+    channel_->call(rpc::kReadAncestor, request, rpc::kNoTimeout,
+                   lifetime_.guard([this](const auto& response) {
+                     keepalive_timer_.start(response.ok() ? kKeepaliveInterval : kRetryDelay,
+                                            [this] { keep_source_open(); });
+                   }));
   }
 
   static Message make_request(Message::Kind kind, BlockSet::Interval blocks, Sequence since) {
@@ -58,27 +62,41 @@ class CacheClient final : public SnapshotReader {
     auto handle_reply = [this, read, done = std::move(done)](
                             const absl::StatusOr<proto::ReadSnapshotResponse>& response,
                             Bytes data) mutable {
+      --pending_count_;
+      wait_timer_.cancel();
+      if (pending_count_ != 0) start_wait_timer();
       const absl::StatusOr<BlockListing> listing =
           response.ok() ? decode_listing(read, *response, data) : response.status();
       if (listing.ok()) return done(IoError::kNone, *listing, data);
       if (absl::IsDataLoss(listing.status())) return done(IoError::kDamaged, {}, {});
-      if (!std::exchange(has_logged_wait_, true)) {
-        spdlog::warn("a clone's reads wait for snapshot {}: {}", ancestor_.name(),
-                     format_status(listing.status()));
-      }
+      log_wait(format_status(listing.status()));
       loop_.start_timer(loop_.get_time() + kRetryDelay,
                         lifetime_.guard([this, read, done = std::move(done)]() mutable {
                           send_request(read, std::move(done));
                         }));
     };
-    channel_->call_with_data(rpc::kReadAncestor, request, kRequestTimeout,
+    if (++pending_count_ == 1) start_wait_timer();
+    channel_->call_with_data(rpc::kReadAncestor, request, rpc::kNoTimeout,
                              lifetime_.guard(std::move(handle_reply)));
+  }
+
+  void start_wait_timer() {
+    wait_timer_.start(kWaitLogDelay, [this] {
+      log_wait(fmt::format("no member has answered for {} s", kWaitLogDelay / 1s));
+    });
+  }
+
+  void log_wait(const std::string& cause) {
+    if (!std::exchange(has_logged_wait_, true))
+      spdlog::warn("a clone's reads wait for snapshot {}: {}", ancestor_.name(), cause);
   }
 
   EventLoop& loop_;
   std::shared_ptr<rpc::Channel> channel_;
   const proto::Ancestor ancestor_;
   bool has_logged_wait_ = false;
+  size_t pending_count_ = 0;
+  Timer wait_timer_{loop_};
   Timer keepalive_timer_{loop_};
   Lifetime lifetime_;
 };
@@ -98,6 +116,9 @@ AncestorCache::AncestorCache(const HostContext& host, rpc::Server& server, uint6
 
 void AncestorCache::handle_request(const proto::ReadAncestorRequest& request,
                                    rpc::Responder responder) {
+  const SourceId id{request.ancestor().volume_id(), request.ancestor().snapshot_id()};
+  const Source& source = open_source(id, request.ancestor());
+  if (!request.has_read()) return responder.reply(proto::ReadSnapshotResponse());
   const Message& read = request.read();
   const bool has_data = read.kind() == Message::KIND_DATA;
   const ReadQuery unchecked{BlockIndex(read.first_block()), read.block_count(),
@@ -105,8 +126,6 @@ void AncestorCache::handle_request(const proto::ReadAncestorRequest& request,
   const auto query = ReadQuery::decode(view_struct(unchecked), get_chunk_count(kMaxVolumeBytes));
   if (!query.ok()) return responder.fail(query.status());
   const BlockSet::Interval blocks{query->first_block, query->first_block + query->block_count};
-  const SourceId id{request.ancestor().volume_id(), request.ancestor().snapshot_id()};
-  const Source& source = open_source(id, request.ancestor());
   if (has_data) return serve_read(id, {blocks, std::move(responder)});
   source.reader->list_blocks(
       blocks, Sequence(read.since_sequence()),
@@ -129,6 +148,7 @@ AncestorCache::Source& AncestorCache::open_source(SourceId id, const proto::Ance
   };
   source.reader = std::make_unique<MemberSnapshotReader>(
       host_.loop, host_.channels, host_.host_name, make_snapshot(ancestor), load_record);
+  source.reader->monitor_members();
   if (!sweep_timer_.is_running()) sweep_timer_.start(kSweepInterval, [this] { sweep_sources(); });
   return source;
 }

@@ -43,7 +43,7 @@ class AncestorCache {
   struct Source {
     std::unique_ptr<MemberSnapshotReader> reader;
     std::list<Fetch> fetches;
-    bool was_used = true;  // Since the last sweep. Clients repeat a waiting request.
+    bool was_used = true;  // Since the last sweep. Each client sends keepalives.
   };
 
   void handle_request(const proto::ReadAncestorRequest& request, rpc::Responder responder);

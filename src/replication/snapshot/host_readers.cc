@@ -17,6 +17,7 @@ std::unique_ptr<MemberSnapshotReader> open_member_reader(const HostContext& host
   auto reader = std::make_unique<MemberSnapshotReader>(host.loop, host.channels, host.host_name,
                                                        snapshot, load_record);
   reader->set_record(record);
+  reader->monitor_members();
   return reader;
 }
 

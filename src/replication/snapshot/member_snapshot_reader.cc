@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "metadata/snapshots.h"
 #include "metadata/volume_records.h"
+#include "proto/conversions.h"
 #include "replication/protocol/block_runs.h"
 #include "replication/protocol/host_context.h"
 
@@ -11,12 +12,29 @@ namespace {
 
 using Message = proto::ReadSnapshotRequest;
 
-constexpr Duration kReadTimeout = 3s;
-constexpr Duration kFailedMemberAvoidance = 10s;
+constexpr Duration kMonitorInterval = 10s;
+constexpr Duration kFailedMemberAvoidance = 1s;
 constexpr Duration kIncompleteMemberAvoidance = 100ms;
 
 uint64_t get_data_bytes(const Message& request) {
   return request.kind() == Message::KIND_DATA ? request.block_count() * kBlockBytes : 0;
+}
+
+uint64_t get_cost_bytes(const Message& request) {
+  return std::max(get_data_bytes(request), kBlockBytes);
+}
+
+proto::FillRequest make_slice_request(const Message& read) {
+  proto::FillRequest request;
+  request.set_first_block(read.first_block());
+  request.set_end_block(read.first_block() + read.block_count());
+  request.set_chunk_count(get_chunk_count(request.end_block() * kBlockBytes));
+  *request.mutable_known_versions() =
+      encode_intervals(SequenceSet(Sequence(1), Sequence(read.since_sequence() + 1)));
+  request.set_omit_data(read.kind() != Message::KIND_DATA);
+  request.set_purpose(read.has_copy_purpose() ? read.copy_purpose() : proto::FILL_PURPOSE_REPAIR);
+  if (read.kind() != Message::KIND_CURRENT_LISTING) request.set_snapshot(read.sequence());
+  return request;
 }
 
 }  // namespace
@@ -55,12 +73,41 @@ void MemberSnapshotReader::set_record(const proto::VolumeRecord& record) {
   volume_id_ = VolumeId(record.id());
   is_deleted_ = snapshot_id_ != 0 && metadata::find_snapshot(record, snapshot_id_) == nullptr &&
                 !record.has_missing_proof();
-  std::erase_if(sources_, [&](const auto& entry) {
+  const auto is_removed = [&](const auto& entry) {
     return metadata::find_member(record, entry.first) == nullptr;
-  });
-  for (const proto::Member& member : record.members()) {
-    if (member.role() != proto::ROLE_SPARE)
-      sources_[ReplicaId(member.replica_id())].member = member;
+  };
+  for (const proto::Member& member : record.members())
+    sources_[ReplicaId(member.replica_id())].member = member;
+  if (std::erase_if(sources_, is_removed) == 0) return;
+  std::vector<RequestId> interrupted_ids;
+  for (auto& [id, request] : requests_) {
+    if (std::erase_if(request.attempts, is_removed) != 0) interrupted_ids.push_back(id);
+  }
+  for (const RequestId id : interrupted_ids) continue_request(requests_.at(id));
+}
+
+// Every change of the members ends with the removal of one, which then fails its probe.
+void MemberSnapshotReader::monitor_members() {
+  if (sequence_ == Sequence()) return;
+  monitor_timer_.start(kMonitorInterval, [this] { monitor_members(); });
+  if (sources_.empty()) return schedule_reload();
+  Message probe;
+  probe.set_kind(Message::KIND_LISTING);
+  probe.set_block_count(1);
+  probe.set_sequence(sequence_.value());
+  for (auto& [id, source] : sources_) {
+    if (source.is_spare()) continue;
+    if (std::exchange(source.is_probed, true)) {
+      schedule_reload();
+      continue;
+    }
+    *probe.mutable_replica() = metadata::make_replica_address(volume_id_, source.member);
+    const auto handle_result = [this, &is_probed = source.is_probed](const auto& response) {
+      is_probed = false;
+      if (!response.ok()) schedule_reload();
+    };
+    get_channel(source).call(rpc::kReadSnapshot, probe, rpc::kNoTimeout,
+                             source.lifetime.guard(handle_result));
   }
 }
 
@@ -77,103 +124,267 @@ void MemberSnapshotReader::list_later_blocks(BlockSet::Interval blocks, Sequence
   start_request(Message::KIND_CURRENT_LISTING, blocks, sequence_, through, std::move(done));
 }
 
+bool MemberSnapshotReader::Request::has_attempt(Outcome outcome) const {
+  return std::ranges::any_of(attempts,
+                             [=](const auto& entry) { return entry.second.outcome == outcome; });
+}
+
 void MemberSnapshotReader::start_request(Message::Kind kind, BlockSet::Interval blocks,
                                          Sequence since, Sequence sequence, Completion done) {
-  auto request = std::make_unique<Request>(Message(), std::move(done));
-  request->message.set_kind(kind);
-  request->message.set_first_block(blocks.begin.value());
-  request->message.set_block_count(blocks.end - blocks.begin);
-  request->message.set_since_sequence(since.value());
-  request->message.set_sequence(sequence.value());
-  if (since >= sequence) return finish_without_member(std::move(request), IoError::kNone);
-  send_request(std::move(request));
+  Request& request = requests_[++last_request_id_];
+  request.id = last_request_id_;
+  request.done = std::move(done);
+  request.message.set_kind(kind);
+  request.message.set_first_block(blocks.begin.value());
+  request.message.set_block_count(blocks.end - blocks.begin);
+  request.message.set_since_sequence(since.value());
+  request.message.set_sequence(sequence.value());
+  if (copy_purpose_) request.message.set_copy_purpose(*copy_purpose_);
+  if (since >= sequence) return finish_without_member(request.id, IoError::kNone);
+  continue_request(request);
+}
+
+MemberSnapshotReader::Request MemberSnapshotReader::remove_request(RequestId id) {
+  Request request = std::move(requests_.extract(id).mapped());
+  for (const auto& [replica_id, attempt] : request.attempts)
+    sources_.at(replica_id).queue.erase({get_data_bytes(request.message) != 0, id});
+  return request;
+}
+
+rpc::Channel& MemberSnapshotReader::get_channel(Source& source) {
+  if (!source.channel) {
+    source.channel = channels_.share_channel(
+        source.member.host(), rpc::Route::to_store(StoreId(source.member.store_id()),
+                                                   copy_purpose_ ? rpc::TrafficClass::kCopy
+                                                                 : rpc::TrafficClass::kForeground));
+  }
+  return *source.channel;
+}
+
+// An owner's hedge goes to an idle member, but these requests load all members equally. Under
+// overload, a hedge to one with as long a queue would only multiply the work.
+bool MemberSnapshotReader::is_candidate(const Source& source, const Request& request) const {
+  const auto attempt = request.attempts.find(source.get_id());
+  if (!request.has_attempt(Outcome::kPending)) return attempt == request.attempts.end();
+  const Instant now = loop_.get_time();
+  if (attempt != request.attempts.end() &&
+      (attempt->second.outcome == Outcome::kPending ||
+       attempt->second.outcome == Outcome::kDamaged ||
+       now < attempt->second.start_time + kFailedMemberAvoidance)) {
+    return false;
+  }
+  if (source.is_spare() && !request.has_attempt(Outcome::kOutdated) &&
+      now < std::max(last_answer_time_, request.start_time) + HedgePolicy::kMaxWait) {
+    return false;
+  }
+  return source.start_times.empty() ||
+         2 * (now - *source.start_times.begin()) <= now - request.start_time;
 }
 
 MemberSnapshotReader::Source* MemberSnapshotReader::choose_source(const Request& request) {
-  const auto get_cost = [this, now = loop_.get_time()](const Source& source) {
-    return std::tuple(std::max(source.avoidance_end_time, now), source.member.host() != local_host_,
-                      source.member.role() != proto::ROLE_FULL, source.pending_count);
+  const auto get_cost = [&, now = loop_.get_time()](const Source& source) {
+    return std::tuple(request.attempts.contains(source.get_id()),
+                      std::max(source.avoidance_end_time, now), source.state.is_avoided(now),
+                      source.is_spare(), !source.state.has_capacity(),
+                      source.member.host() != local_host_, source.member.role() != proto::ROLE_FULL,
+                      source.start_times.size() + source.queue.size());
   };
   Source* chosen = nullptr;
   for (auto& [id, source] : sources_) {
-    if (request.failed_members.contains(id)) continue;
+    if (!is_candidate(source, request)) continue;
     if (chosen == nullptr || get_cost(source) < get_cost(*chosen)) chosen = &source;
   }
   return chosen;
 }
 
-void MemberSnapshotReader::send_request(std::unique_ptr<Request> request) {
-  Source* const source = choose_source(*request);
-  if (source == nullptr) return finish_round(std::move(request));
-  const proto::Member& member = source->member;
-  if (!source->channel) {
-    source->channel =
-        channels_.share_channel(member.host(), rpc::Route::to_store(StoreId(member.store_id())));
-  }
-  ++source->pending_count;
-  Message& message = request->message;
-  *message.mutable_replica() = metadata::make_replica_address(volume_id_, member);
-  auto handle_reply = [this, id = ReplicaId(member.replica_id()), request = std::move(request)](
-                          const absl::StatusOr<proto::ReadSnapshotResponse>& response,
-                          Bytes data) mutable {
-    if (sources_.contains(id)) --sources_.at(id).pending_count;
-    const absl::StatusOr<BlockListing> listing =
-        response.ok() ? decode_listing(request->message, *response, data) : response.status();
-    if (!listing.ok()) return handle_failure(std::move(request), id, listing.status());
-    request->done(IoError::kNone, *listing, data);
-  };
-  source->channel->call_with_data(rpc::kReadSnapshot, message, kReadTimeout,
-                                  lifetime_.guard(std::move(handle_reply)));
+void MemberSnapshotReader::continue_request(Request& request) {
+  if (Source* const source = choose_source(request)) return start_attempt(request, *source);
+  request_slices(request);
+  if (!request.has_attempt(Outcome::kPending)) finish_round(request);
 }
 
-void MemberSnapshotReader::handle_failure(std::unique_ptr<Request> request, ReplicaId id,
-                                          const absl::Status& status) {
-  request->failed_members.insert(id);
-  if (absl::IsDataLoss(status)) {
-    request->has_met_damage = true;
-  } else if (sources_.contains(id)) {
-    const bool is_incomplete = absl::IsOutOfRange(status);
-    request->may_succeed_later |=
-        !is_incomplete || sources_.at(id).member.role() == proto::ROLE_FULL;
-    sources_.at(id).avoidance_end_time =
-        loop_.get_time() + (is_incomplete ? kIncompleteMemberAvoidance : kFailedMemberAvoidance);
+void MemberSnapshotReader::start_attempt(Request& request, Source& source) {
+  request.send_time = loop_.get_time();
+  if (!request.has_attempt(Outcome::kPending)) request.start_time = request.send_time;
+  request.attempts[source.get_id()] = {request.send_time};
+  source.queue.emplace(get_data_bytes(request.message) != 0, request.id);
+  send_attempts(source);
+  if (!hedge_timer_.is_running())
+    hedge_timer_.start(hedge_policy_.get_delay(), [this] { hedge_late_requests(); });
+}
+
+void MemberSnapshotReader::send_attempts(Source& source) {
+  while (!source.queue.empty() && source.state.has_capacity()) {
+    Request& request = requests_.at(source.queue.extract(source.queue.begin()).value().second);
+    const uint64_t cost_bytes = get_cost_bytes(request.message);
+    source.state.record_request(cost_bytes);
+    const auto start_time =
+        source.start_times.insert(request.attempts.at(source.get_id()).start_time);
+    auto finish_attempt = [this, &source, id = request.id, cost_bytes, start_time](
+                              const absl::StatusOr<proto::ReadSnapshotResponse>& response,
+                              Bytes data) {
+      const Instant now = loop_.get_time();
+      const auto entry = requests_.find(id);
+      source.state.record_reply(cost_bytes, entry != requests_.end() && response.ok(), now);
+      if (response.ok()) hedge_policy_.record_latency(now - *start_time);
+      source.start_times.erase(start_time);
+      send_attempts(source);
+      if (entry != requests_.end()) handle_reply(entry->second, source, response, data);
+    };
+    *request.message.mutable_replica() = metadata::make_replica_address(volume_id_, source.member);
+    get_channel(source).call_with_data(rpc::kReadSnapshot, request.message, rpc::kNoTimeout,
+                                       source.lifetime.guard(finish_attempt));
   }
-  send_request(std::move(request));
+}
+
+void MemberSnapshotReader::handle_reply(Request& request, Source& source,
+                                        const absl::StatusOr<proto::ReadSnapshotResponse>& response,
+                                        Bytes data) {
+  absl::StatusOr<BlockListing> listing =
+      response.ok() ? decode_listing(request.message, *response, data) : response.status();
+  if (listing.ok() && source.is_spare() && !response->is_trim_checked())
+    listing = absl::OutOfRangeError("only the spare's slices are safe from a trim");
+  if (listing.ok()) {
+    record_answer(request, source);
+    return remove_request(request.id).done(IoError::kNone, *listing, data);
+  }
+  Outcome& outcome = request.attempts.at(source.get_id()).outcome;
+  if (absl::IsDataLoss(listing.status())) {
+    outcome = Outcome::kDamaged;
+  } else if (absl::IsOutOfRange(listing.status())) {
+    outcome = Outcome::kOutdated;
+    source.avoidance_end_time = loop_.get_time() + kIncompleteMemberAvoidance;
+  } else {
+    outcome = Outcome::kUnavailable;
+    source.avoidance_end_time = loop_.get_time() + kFailedMemberAvoidance;
+  }
+  continue_request(request);
+}
+
+void MemberSnapshotReader::record_answer(const Request& request, const Source& source) {
+  const Instant now = loop_.get_time();
+  if (!source.is_spare()) last_answer_time_ = now;
+  if (get_data_bytes(request.message) == 0) return;
+  const Instant start_time = request.attempts.at(source.get_id()).start_time;
+  hedge_policy_.record_answer(get_cost_bytes(request.message), now - start_time);
+  for (const auto& [id, attempt] : request.attempts) {
+    if (attempt.outcome == Outcome::kPending && attempt.start_time < start_time)
+      sources_.at(id).state.record_loss(now);
+  }
+}
+
+void MemberSnapshotReader::hedge_late_requests() {
+  const Instant now = loop_.get_time();
+  const Duration delay = hedge_policy_.get_delay();
+  bool is_any_pending = false;
+  for (auto& [id, request] : requests_) {
+    if (!request.has_attempt(Outcome::kPending)) continue;
+    is_any_pending = true;
+    if (now < request.send_time + delay) continue;
+    Source* const source = choose_source(request);
+    if (source == nullptr) {
+      request_slices(request);
+    } else if (hedge_policy_.admit_hedge(get_cost_bytes(request.message), request.send_time, now)) {
+      start_attempt(request, *source);
+    }
+  }
+  if (is_any_pending) hedge_timer_.start(delay, [this] { hedge_late_requests(); });
+}
+
+// A member that has answered as outdated has no writes that the volume has lost, which a slice does
+// not show.
+void MemberSnapshotReader::request_slices(Request& request) {
+  const auto is_outdated = [](const auto& entry) {
+    return entry.second.outcome == Outcome::kOutdated;
+  };
+  // A spare or an incoming member is no reason to merge while a full one is merely busy.
+  const bool awaits_answer = request.has_attempt(Outcome::kPending) &&
+                             loop_.get_time() < last_answer_time_ + HedgePolicy::kMaxWait;
+  if (awaits_answer && std::ranges::none_of(request.attempts, [&](const auto& entry) {
+        return is_outdated(entry) && sources_.at(entry.first).member.role() == proto::ROLE_FULL;
+      })) {
+    return;
+  }
+  for (const auto& entry : request.attempts) {
+    if (!is_outdated(entry)) continue;
+    if (!request.merger) {
+      request.merger =
+          std::make_unique<SliceMerger>(loop_, make_slice_request(request.message),
+                                        [this, id = request.id] { finish_merged_request(id); });
+    }
+    Source& source = sources_.at(entry.first);
+    request.merger->request_slice(get_channel(source),
+                                  metadata::make_replica_address(volume_id_, source.member));
+  }
+}
+
+void MemberSnapshotReader::finish_merged_request(RequestId id) {
+  const Request& request = requests_.at(id);
+  if (!request.merger->is_current_at(Sequence(request.message.sequence()))) return;
+  const BlockListing listing = request.merger->build_listing();
+  std::vector<std::byte> data(get_data_bytes(request.message));
+  if (!data.empty() &&
+      listing.end_block.value() != request.message.first_block() + request.message.block_count()) {
+    return;
+  }
+  request.merger->copy_blocks(data);
+  remove_request(id).done(IoError::kNone, listing, data);
 }
 
 // A member that has not answered may have the only intact copy of a block.
-void MemberSnapshotReader::finish_round(std::unique_ptr<Request> request) {
-  if (request->has_met_damage &&
-      (!request->may_succeed_later || request->message.block_count() > 1)) {
-    return finish_without_member(std::move(request), IoError::kDamaged);
+void MemberSnapshotReader::finish_round(Request& request) {
+  const bool may_succeed_later = std::ranges::any_of(request.attempts, [this](const auto& entry) {
+    const proto::Role role = sources_.at(entry.first).member.role();
+    return entry.second.outcome == Outcome::kOutdated
+               ? role == proto::ROLE_FULL
+               : entry.second.outcome == Outcome::kUnavailable && role != proto::ROLE_SPARE;
+  });
+  if (request.has_attempt(Outcome::kDamaged) &&
+      (!may_succeed_later || request.message.block_count() > 1)) {
+    return finish_without_member(request.id, IoError::kDamaged);
   }
-  request->failed_members.clear();
-  request->has_met_damage = request->may_succeed_later = false;
-  waiting_requests_.push_back(std::move(request));
-  if (waiting_requests_.size() > 1) return;
+  request.attempts.clear();
+  waiting_request_ids_.push_back(request.id);
+  schedule_reload();
+}
+
+void MemberSnapshotReader::finish_without_member(RequestId id, IoError error) {
+  Request request = remove_request(id);
+  request.merger.reset();
+  loop_.defer(lifetime_.guard([request = std::move(request), error]() mutable {
+    const Message& message = request.message;
+    const std::vector<std::byte> zeros(get_data_bytes(message));
+    request.done(error, {.end_block = BlockIndex(message.first_block() + message.block_count())},
+                 zeros);
+  }));
+}
+
+void MemberSnapshotReader::schedule_reload() {
+  if (load_timer_.is_running()) return;
   const Instant now = loop_.get_time();
   load_timer_.start(std::max(next_load_time_, now) - now, [this] { reload_record(); });
 }
 
-void MemberSnapshotReader::finish_without_member(std::unique_ptr<Request> request, IoError error) {
-  loop_.defer(lifetime_.guard([request = std::move(request), error] {
-    const Message& message = request->message;
-    const std::vector<std::byte> zeros(get_data_bytes(message));
-    request->done(error, {.end_block = BlockIndex(message.first_block() + message.block_count())},
-                  zeros);
+// The known members may recover while etcd is unavailable, so a slow load delays no round.
+void MemberSnapshotReader::reload_record() {
+  next_load_time_ = loop_.get_time() + kRetryDelay;
+  if (std::exchange(is_loading_, true)) return retry_waiting_requests();
+  if (!waiting_request_ids_.empty()) schedule_reload();
+  load_record_(lifetime_.guard([this](const absl::StatusOr<proto::VolumeRecord>& record) {
+    is_loading_ = false;
+    load_timer_.cancel();
+    is_deleted_ = absl::IsNotFound(record.status());
+    if (record.ok()) set_record(*record);
+    retry_waiting_requests();
   }));
 }
 
-void MemberSnapshotReader::reload_record() {
-  next_load_time_ = loop_.get_time() + kRetryDelay;
-  load_record_(lifetime_.guard([this](const absl::StatusOr<proto::VolumeRecord>& record) {
-    is_deleted_ = absl::IsNotFound(record.status());
-    if (record.ok()) set_record(*record);
-    for (std::unique_ptr<Request>& request : std::exchange(waiting_requests_, {})) {
-      is_deleted_ ? finish_without_member(std::move(request), IoError::kDeleted)
-                  : send_request(std::move(request));
-    }
-  }));
+void MemberSnapshotReader::retry_waiting_requests() {
+  for (const RequestId id : std::exchange(waiting_request_ids_, {})) {
+    const auto entry = requests_.find(id);
+    if (entry == requests_.end()) continue;  // Its merger has completed it.
+    is_deleted_ ? finish_without_member(id, IoError::kDeleted) : continue_request(entry->second);
+  }
 }
 
 }  // namespace remora

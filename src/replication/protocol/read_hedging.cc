@@ -1,4 +1,4 @@
-#include "replication/owner/read_hedging.h"
+#include "replication/protocol/read_hedging.h"
 
 #include <algorithm>
 
