@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: Host {{ $labels.host }} cannot use etcd.
           runbook: docs/monitoring.md#remorahostwithoutetcd
+      - alert: RemoraEtcdMemberDown
+        expr: max(remora_cluster_conditions{code="etcd_member_down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A member of etcd accepts no writes.
+          runbook: docs/monitoring.md#remoraetcdmemberdown
       - alert: RemoraMaintenanceNotEnded
         expr: max by (host) (remora_cluster_host_condition{code="host_in_maintenance"})
         for: 4h

@@ -120,6 +120,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'remora_cluster_conditions{code="etcd_member_down"}', values: 0 1x5}
+    alert_rule_test:
+      - {alertname: RemoraEtcdMemberDown, eval_time: 5m}
+      - alertname: RemoraEtcdMemberDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "A member of etcd accepts no writes."
+              runbook: docs/monitoring.md#remoraetcdmemberdown
+
+  - interval: 1m
+    input_series:
       - {series: 'remora_cluster_host_condition{code="host_in_maintenance",host="h"}', values: 1x240}
       - {series: 'remora_cluster_host_condition{code="drain_stuck",host="other"}', values: 1x240}
     alert_rule_test:

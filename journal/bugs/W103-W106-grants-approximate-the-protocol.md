@@ -13,4 +13,4 @@ The simulated owners had never announced their new members, which nothing had re
 
 **Cost.** A third grant among one volume's five witnesses waits. A patch cycle waits for `snapshot detach`.
 
-**Remains.** `status` does not know the standbys' addresses, so it labels a drained host with only a standby unless that has an alias.
+Standby placement instances are covered in [W123](W123-status-page.md).

@@ -86,6 +86,29 @@ TEST_F(ControlPlaneGuardTest, DrainedHostWithAServiceIsSafeToRebootOnlyWithAGran
   EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host5"));
   EXPECT_EQ(request_grant("host0"), "granted");
   EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host0", "host5"));
+  // The leader cannot know that its only standby is not on host5.
+  EXPECT_EQ(request_grant("host3"), "granted");
+  EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host0", "host3"));
+}
+
+TEST_F(ControlPlaneGuardTest, FailedEtcdMemberDegradesTheHealthUnlessItsHostHasAGrant) {
+  const auto list_messages = [this] {
+    scheduler.run_for(3s);
+    std::vector<std::string> messages;
+    const proto::ClusterStatus status = get_status();
+    for (const proto::Condition& condition : status.conditions()) {
+      if (condition.code() == "etcd_member_down") messages.push_back(condition.message());
+    }
+    return messages;
+  };
+  EXPECT_THAT(list_messages(), testing::IsEmpty());
+  hosts.at("host0").store.set_reachable(false);
+  EXPECT_THAT(list_messages(), testing::ElementsAre(testing::HasSubstr("host0:2379")));
+  EXPECT_EQ(get_status().health(), proto::HEALTH_DEGRADED);
+  hosts.at("host0").store.set_reachable(true);
+  ASSERT_EQ(request_grant("host0"), "granted");
+  hosts.at("host0").store.set_reachable(false);
+  EXPECT_THAT(list_messages(), testing::IsEmpty());
 }
 
 TEST_F(ControlPlaneGuardTest, InstanceOfAnEarlierReleaseIsNoStandby) {

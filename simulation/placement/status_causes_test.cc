@@ -27,6 +27,24 @@ TEST_F(StatusCausesTest, OvercommitIsInfiniteWithoutThreeDomains) {
   EXPECT_TRUE(std::isinf(get_status().overcommit()));
 }
 
+TEST_F(StatusCausesTest, NamesTheHostThatHasNoRoomForItsGuestsData) {
+  add_hosts(5);
+  ASSERT_TRUE(create_volume("db", "", 10 * kGiB).ok());
+  add_hosts(1, 100 * kGiB);
+  fleet.set_report_filter("host5", [](proto::HostReport& report) {
+    report.mutable_stores(0)->set_live_bytes(90 * kGiB);
+    report.mutable_stores(0)->set_available_bytes(10 * kGiB);
+  });
+  scheduler.run_for(5s);
+  proto::AttachVolumeRequest attachment;
+  attachment.set_name("db");
+  attachment.set_host("host5");
+  ASSERT_TRUE(call(rpc::kAttachVolume, attachment).ok());
+  scheduler.run_for(5s);
+  EXPECT_THAT(call_on_volume(rpc::kShowVolume, "db").value().wait_reason(),
+              HasSubstr("no store of host5 has room"));
+}
+
 TEST_F(StatusCausesTest, NamesAnEntryOfDomainGroupsWithoutAHost) {
   add_hosts(3);
   domain_groups = {{"0", "a"}, {"1,2", "b"}};

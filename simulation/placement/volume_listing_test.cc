@@ -32,12 +32,46 @@ TEST_F(VolumeListingTest, SortsFiltersAndPagesAcrossSeveralScans) {
   request.set_limit(2);
   EXPECT_THAT(list_names(kVolumeCount), ElementsAre("Vm-999", "Vm-1000"));
   order.set_is_descending(true);
-  request.set_name_substring("M-99");
+  request.set_search_text("M-99");
   EXPECT_THAT(list_names(11), ElementsAre());
   order.set_offset(9);
   EXPECT_THAT(list_names(11), ElementsAre("Vm-990", "Vm-99"));
   request.set_is_at_risk(true);
   EXPECT_THAT(list_names(0), ElementsAre());
+}
+
+TEST_F(VolumeListingTest, SearchFindsLabelsStatesHostsAndConditions) {
+  add_hosts(4);
+  add_guest("db", "host1");
+  ASSERT_TRUE(create_volume("logs").ok());
+  proto::VolumeUpdate update;
+  update.set_name("logs");
+  update.add_added_labels("customer=c1217");
+  ASSERT_TRUE(call(rpc::kLabelVolume, update).ok());
+  request.mutable_order();
+  const auto expect_match = [this](const char* text, const char* name) {
+    request.set_search_text(text);
+    EXPECT_THAT(list_names(1), ElementsAre(name)) << text;
+  };
+  expect_match("Customer=c1217", "logs");
+  expect_match("detached", "logs");
+  expect_match("host1", "db");
+  stop_host("host1");
+  scheduler.run_for(10s);
+  expect_match("owner_down", "db");
+}
+
+TEST_F(VolumeListingTest, RelatedHostIncludesAnOwnerWithoutAMember) {
+  add_hosts(5);
+  ASSERT_TRUE(create_volume("db", "", 10 * kGiB).ok());
+  add_hosts(1, kGiB);
+  proto::AttachVolumeRequest attachment;
+  attachment.set_name("db");
+  attachment.set_host("host5");
+  ASSERT_TRUE(call(rpc::kAttachVolume, attachment).ok());
+  request.mutable_order();
+  request.set_related_host("host5");
+  EXPECT_THAT(list_names(1), ElementsAre("db"));
 }
 
 }  // namespace

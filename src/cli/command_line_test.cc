@@ -83,6 +83,8 @@ TEST(CommandLineTest, UsageErrorsNameTheCause) {
       {"volume delete a host list", "unexpected argument 'host'"},
       {"dev up --nodes three", "expected a whole number, found 'three'"},
       {"dev up --nodes 3 --replacement-delay 5m", "expected a number of seconds"},
+      {"snapshot create a", "expected VOLUME@NAME"},
+      {"volume label a", "expected KEY=VALUE, --remove KEY or both"},
       {"dev kill", "NAME is required"},
       {"node", "--config is required"}};
   for (const auto& [line, cause] : cases) {

@@ -31,6 +31,9 @@ void add_snapshot_commands(CLI::App& app, CommonArguments& common, SnapshotArgum
                      "Take snapshots of volumes at one instant, also while in use")
       .add_option("SNAPSHOT", arguments.names, "VOLUME@NAME, for each of a VM's disks")
       ->type_name("")
+      ->check([](const std::string& text) {
+        return std::string(metadata::parse_snapshot_name(text).status().message());
+      })
       ->required();
   add_parsed_option(
       add_client_command(snapshot_group, "list", list_snapshots, "List snapshots, oldest first"),

@@ -254,6 +254,10 @@ void add_volume_commands(CLI::App& app, CommonArguments& common,
                    "The labels to set");
   add_label_option(label, "--remove", "KEY", volume.removed_label_keys,
                    metadata::validate_label_key, "Remove this label. Repeatable");
+  label.parse_complete_callback([&volume] {
+    if (volume.labels.empty() && volume.removed_label_keys.empty())
+      throw CLI::ValidationError("expected KEY=VALUE, --remove KEY or both");
+  });
   add_image_commands(group, common, arguments.image);
   add_export_command(group, common, arguments.exports);
   CLI::App& merge = add_command(group, common, "merge-export",

@@ -68,6 +68,7 @@ def test_status_names_a_volume_whose_request_does_not_complete(cluster):
     cookie = guest.handle.aio_pread(bytearray(BLOCK_BYTES), 0)
     wait_until(lambda: cluster.run_as_text("status"), lambda text: "request to volume db" in text)
     assert get_subjects(cluster.run("status"), "requests_blocked") == ["host host0"]
+    assert "remora-activate" not in cluster.run_as_text("status")  # It has no libvirt domain.
     cluster.restart(*remote_hosts)
     wait_until(lambda: is_command_complete(guest.handle, cookie))
     wait_until_healthy(cluster)

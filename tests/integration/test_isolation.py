@@ -18,7 +18,12 @@ pytestmark = pytest.mark.cluster(nodes=3)
 
 
 def get_peak_memory_bytes(pid):
-    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * KIB
+    """Omits the 64 MiB of huge pages that a thread adds once, when it has been busy for 100 ms."""
+    mappings = re.findall(r"^Rss: +(\d+).*?^VmFlags:(.*?)$", Path(f"/proc/{pid}/smaps").read_text(),
+                          re.MULTILINE | re.DOTALL)
+    huge_kib = sum(int(size_kib) for size_kib, flags in mappings if "hg" in flags.split())
+    peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+    return (peak_kib - huge_kib) * KIB
 
 
 def test_largest_reads_on_all_connections_use_bounded_memory(cluster):
@@ -32,7 +37,7 @@ def test_largest_reads_on_all_connections_use_bounded_memory(cluster):
     neighbour.check_content()
     while reads:
         reads = [read for read in reads if not is_command_complete(*read)]
-    assert get_peak_memory_bytes(pid) - initial_bytes < 256 * MIB
+    assert get_peak_memory_bytes(pid) - initial_bytes < 192 * MIB
 
 
 def test_guests_continue_while_stderr_is_a_full_pipe(cluster):

@@ -60,6 +60,8 @@ def test_shows_a_drain_and_the_chunks_becoming_local(cluster, browser):
 
     cluster.run("host drain host0")
     wait_for_text(browser, "#drains", "db: ")
+    assert "1.000" not in browser.execute_script(
+        "return document.querySelector('#drains .bar').style.cssText")
     destination = guest.volume.get_hosts_without_copy()[0]
     guest.volume.migrate(destination)
     wait_until(lambda: get_texts(browser, ".chunks .remote"), description="remote chunks")
@@ -122,6 +124,9 @@ def test_long_names_fit_numbers_sort_and_a_filter_shows_the_first_page(cluster, 
     assert browser.execute_script(
         "const list = document.getElementById('volumes');"
         "return list.scrollWidth - list.clientWidth") == 0
+    assert browser.execute_script(
+        "return [...document.querySelectorAll('#volumes .volume-name')]"
+        ".every(name => name.scrollWidth <= name.clientWidth)")
     Select(browser.find_element(By.ID, "owner")).select_by_visible_text("host0")
     wait_for_text(browser, "#volumes", "1–10 of 13")
 
@@ -206,10 +211,13 @@ def test_dead_member_has_no_latency_and_no_share_of_the_totals(cluster, browser)
 def test_outdated_data_gives_no_advice_to_reboot(cluster, browser):
     cluster.run("host drain host4 --wait")
     wait_for_text(browser, "#hosts", "safe to reboot")
+    assert get_texts(browser, "#host-table .drained") == ["drained"]
+    assert get_texts(browser, "#host-table .draining") == []
     cluster.kill("placement")
     wait_for_texts(browser, "#health .badge", ["Unknown"])
     assert "safe to reboot" not in get_texts(browser, "body")[0]
     assert "drained" not in get_texts(browser, "#drains")[0]
+    assert "host4state unknown" in get_texts(browser, "#drains")[0]
     cluster.restart("placement")
     wait_for_text(browser, "#hosts", "safe to reboot")
 
@@ -238,6 +246,29 @@ def test_rate_is_shown_only_while_the_owner_reports_it(cluster, browser):
         end_reports()
         wait_until(lambda: get_texts(browser, "#volume")[0],
                    lambda text: "Latency" in text and "requests/s" not in text, "no rate")
+
+
+def test_rate_is_not_shown_beside_a_silent_owner(cluster, browser):
+    Volume(cluster, "db", 4 * MIB).attach("host0")
+    browser.get(f"{get_http_url(cluster, 'placement')}/#volume=db")
+    wait_for_text(browser, "#volume", "requests/s")
+    cluster.pause("host0")
+    text = wait_until(lambda: get_texts(browser, "#volume")[0], lambda text: "is down" in text)
+    assert "requests/s" not in text
+    cluster.resume("host0")
+
+
+def test_clone_is_found_by_its_label_and_names_its_inherited_chunks(cluster, browser):
+    create_filled_guest(cluster, 4 * MIB)
+    cluster.run("snapshot create db@base")
+    cluster.run("volume clone db@base vm")
+    cluster.run("volume label vm customer=c1217")
+    cluster.run("volume attach vm --host host1")
+    browser.find_element(By.ID, "search").send_keys("customer=c1217")
+    wait_for_texts(browser, "#volumes td:first-child", ["vm"])
+    browser.find_element(By.CSS_SELECTOR, "#volumes td a").click()
+    wait_for_text(browser, "#volume", "of its own chunks local")
+    wait_for_text(browser, "#volume .legend", "inherited or unwritten")
 
 
 @pytest.mark.cluster(nodes=3, capacity="512MiB")

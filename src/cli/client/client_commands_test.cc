@@ -220,6 +220,15 @@ TEST_F(ClientCommandsTest, VerificationFailsWithItsProblems) {
   EXPECT_EQ(output.json["problems"].dump(), R"(["block 7 differs"])");
 }
 
+TEST_F(ClientCommandsTest, VerificationOfTwoCopiesFails) {
+  proto::VerifyVolumeResponse response;
+  for (const char* host : {"a", "b"}) response.add_hosts(host);
+  reply_as_leader(rpc::kVerifyVolume, response);
+  PlacementClient client = connect_client();
+  EXPECT_THAT(verify_volume(client, {.name = "db"}).value().status.ToString(),
+              HasSubstr("only 2 of 3 copies"));
+}
+
 TEST_F(ClientCommandsTest, DrainWaitsThroughAnOutage) {
   reply_as_leader(rpc::kSetHostDraining, {});
   get_leader().add_handler(rpc::kListHosts,

@@ -283,15 +283,26 @@ CommandResult show_volume(PlacementClient& client, const VolumeArguments& argume
 CommandResult verify_volume(PlacementClient& client, const VolumeArguments& arguments) {
   // The duration grows with the volume. The channel's keepalives detect a dead service.
   const auto request = make_request<proto::NamedVolumeRequest>(arguments);
-  REMORA_ASSIGN_OR_RETURN(const auto result,
-                          client.call_idempotent(rpc::kVerifyVolume, request, rpc::kNoTimeout));
+  proto::VerifyVolumeResponse result;
+  const auto is_partial = [&] {
+    return result.problems().empty() && result.hosts_size() < kCopyCount;
+  };
+  // A copy that is replaced during a verification is not compared.
+  for (int attempt_count = 0; attempt_count < 2 && is_partial(); ++attempt_count) {
+    REMORA_ASSIGN_OR_RETURN(result,
+                            client.call_idempotent(rpc::kVerifyVolume, request, rpc::kNoTimeout));
+  }
   const bool is_consistent = result.problems().empty();
   Output output{.json = {{"name", arguments.name},
                          {"is_consistent", is_consistent},
                          {"hosts", result.hosts()},
                          {"verified_bytes", result.verified_bytes()},
                          {"problems", result.problems()}}};
-  if (is_consistent) {
+  if (is_partial()) {
+    output.status = absl::UnavailableError(fmt::format(
+        "volume {} has only {} of {} copies to compare, on {}; repeat this after its repair",
+        arguments.name, result.hosts_size(), kCopyCount, absl::StrJoin(result.hosts(), ", ")));
+  } else if (is_consistent) {
     output.text =
         fmt::format("The copies of volume {} on {} agree ({} compared).\n", arguments.name,
                     absl::StrJoin(result.hosts(), ", "), format_size(result.verified_bytes()));

@@ -151,8 +151,6 @@ CommandResult place_volume(PlacementClient& client, const VolumeArguments& argum
 }
 
 CommandResult label_volume(PlacementClient& client, const VolumeArguments& arguments) {
-  if (arguments.labels.empty() && arguments.removed_label_keys.empty())
-    return absl::InvalidArgumentError("expected KEY=VALUE, --remove KEY or both");
   proto::VolumeUpdate update;
   update.set_name(arguments.name);
   update.mutable_added_labels()->Add(arguments.labels.begin(), arguments.labels.end());

@@ -11,6 +11,7 @@ import {renderHosts} from './host_views.js';
 import {PagedTable} from './paged_table.js';
 
 const MAX_LISTED_REASON_COUNT = 2;
+const MAX_UNFINISHED_FRACTION = 0.95;
 const SEVERITIES = ['SEVERITY_CRITICAL', 'SEVERITY_WARNING', 'SEVERITY_INFO'];
 
 function describeHealth(cluster) {
@@ -74,17 +75,22 @@ function renderConditions(conditions) {
 
 // The service does not know how much a drain started with, so a bar measures from the largest
 // remainder that this page has seen.
-let peakBytesByHost = new Map();
+let peakByHost = new Map();
 
-function createDrainProgress({host, is_complete, progress, stuck_volumes, stuck_volume_count}) {
-  const copiedFraction = 1 - progress.remaining_bytes / peakBytesByHost.get(host) || 0;
+function createDrainProgress(
+    {host, is_complete, is_outdated, progress, stuck_volumes, stuck_volume_count}) {
+  if (is_outdated) return 'state unknown';
+  // Empty volumes and guests remain after the last byte.
+  const peak = peakByHost.get(host);
+  const copiedFraction = 1 - Math.max(progress.remaining_bytes / peak.bytes || 0,
+                                      progress.remaining_volume_count / peak.volumeCount || 0);
   const reasons = stuck_volumes.slice(0, MAX_LISTED_REASON_COUNT);
   const omittedCount = stuck_volume_count - reasons.length;
   return [
     is_complete ? 'drained' : `${formatCount(progress.remaining_volume_count, 'volume')}, ` +
                               `${formatBytes(progress.remaining_bytes)}`,
     progress.bytes_per_second > 0 && ` · ${formatBytes(progress.bytes_per_second)}/s`,
-    createBar(is_complete ? 1 : copiedFraction),
+    createBar(is_complete ? 1 : Math.min(copiedFraction, MAX_UNFINISHED_FRACTION)),
     reasons.map(({volume, reason}) => createNote(createVolumeLink(volume), `: ${reason}`)),
     omittedCount > 0 && createNote(`and ${formatCount(omittedCount, 'other waiting volume')}`),
   ];
@@ -104,8 +110,10 @@ const drainTable = new PagedTable('drains', [
 ]);
 
 function renderDrains(drains) {
-  peakBytesByHost = new Map(drains.map(({host, progress}) =>
-    [host, Math.max(progress.remaining_bytes, peakBytesByHost.get(host) ?? 0)]));
+  peakByHost = new Map(drains.map(({host, progress}) => [host, {
+    bytes: Math.max(progress.remaining_bytes, peakByHost.get(host)?.bytes ?? 0),
+    volumeCount: Math.max(progress.remaining_volume_count, peakByHost.get(host)?.volumeCount ?? 0),
+  }]));
   drainTable.renderItems(drains, drain => drain.host);
 }
 
@@ -115,7 +123,7 @@ let lastCluster;
 export function withdrawRebootAdvice() {
   if (!lastCluster) return;
   renderHosts(lastCluster, {isOutdated: true});
-  renderDrains(lastCluster.drains.filter(drain => !drain.is_complete));
+  renderDrains(lastCluster.drains.map(drain => ({...drain, is_outdated: true})));
 }
 
 export function renderCluster(cluster) {

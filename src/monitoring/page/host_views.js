@@ -21,7 +21,8 @@ const HOST_STATES = [
   ['requested', 'maintenance requested',
    host => host.maintenance === 'MAINTENANCE_STATE_REQUESTED'],
   ['retiring', 'being removed', host => host.is_retiring],
-  ['draining', 'draining', host => host.is_draining && !host.is_retiring],
+  ['drained', 'drained', host => host.isDrained && !host.is_retiring],
+  ['draining', 'draining', host => host.is_draining && !host.isDrained && !host.is_retiring],
 ].map(([name, label, applies]) => ({name, label, applies}));
 const UP_STATE = {name: 'up', label: 'up'};
 const UNKNOWN_STATE = {name: 'unknown', label: 'state unknown'};
@@ -53,6 +54,7 @@ const hostTable = new PagedTable('host-table', [
 function classifyHosts(cluster, isOutdated) {
   const hosts = new Map(cluster.hosts.map(host => [host.name, {...host, codes: new Set()}]));
   for (const {host, code} of cluster.conditions) hosts.get(host)?.codes.add(code);
+  for (const {host, is_complete} of cluster.drains) hosts.get(host).isDrained = is_complete;
   for (const host of hosts.values()) {
     const states = isOutdated ? [UNKNOWN_STATE] : HOST_STATES.filter(state => state.applies(host));
     host.states = states.length > 0 ? states : [UP_STATE];

@@ -4,6 +4,7 @@ import {createElement, createLegend} from './dom.js';
 import {formatLatency, formatNumber, sumValues} from './format.js';
 
 const WINDOW_MS = 60_000;
+const MAX_SAMPLE_AGE_MS = 2000;
 const PLOT = {left: 52, right: 556, top: 16, bottom: 196};
 const SERIES = [
   {name: 'read-p99', label: 'read p99', operation: 'read', quantile: 0.99},
@@ -58,8 +59,14 @@ export class LatencyChart {
     this.#currentSample = undefined;
   }
 
-  describeLoad() {
+  // The request for the next reading waits for seconds if the owner is silent.
+  #getCurrentSample() {
     const sample = this.#currentSample;
+    return sample && Date.now() - sample.timeMs <= MAX_SAMPLE_AGE_MS ? sample : undefined;
+  }
+
+  describeLoad() {
+    const sample = this.#getCurrentSample();
     return sample ? `${formatNumber(sample.requestsPerSecond)} requests/s` : '';
   }
 
@@ -85,7 +92,7 @@ export class LatencyChart {
         SERIES.map(({name}, index) => createLine(name, samples.map(({timeMs, latenciesNs}) =>
           latenciesNs[index] && [getX(timeMs), getY(Math.log10(latenciesNs[index]))])))),
       createLegend(Object.fromEntries(SERIES.map(({name, label}, index) => {
-        const latencyNs = this.#currentSample?.latenciesNs[index];
+        const latencyNs = this.#getCurrentSample()?.latenciesNs[index];
         return [name, latencyNs ? `${label} ${formatLatency(latencyNs)}` : label];
       }))),
     ];

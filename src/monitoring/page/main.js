@@ -79,7 +79,7 @@ async function refreshCluster(callApi) {
 async function refreshVolumeTable(callApi, table, filters, note) {
   const {substring, sortKey, isDescending, offset} = table.getQuery();
   const page = await callApi('volumes', {
-    ...filters, name_substring: substring, limit: PAGE_SIZE,
+    ...filters, search_text: substring, limit: PAGE_SIZE,
     order: {key: sortKey, is_descending: isDescending, offset},
   });
   table.renderPage(page.volumes, page.match_count, note);
@@ -91,8 +91,8 @@ function refreshVolumes(callApi) {
   const {host, owner} = getSelection();
   if (volumeFilter !== `${host} ${owner}`) volumeTable.returnToFirstPage();
   volumeFilter = `${host} ${owner}`;
-  return refreshVolumeTable(callApi, volumeTable, {member_host: host, owner},
-    host !== '' && createFilterNote(`Only those with a member on ${host}`, 'host'));
+  return refreshVolumeTable(callApi, volumeTable, {related_host: host, owner},
+    host !== '' && createFilterNote(`Only those with a member or their guest on ${host}`, 'host'));
 }
 
 function refreshRisks(callApi) {

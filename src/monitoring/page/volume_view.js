@@ -36,11 +36,12 @@ function createChunkPane(volume) {
   // Keeps the map about as high as the chart beside it.
   const columnCount = Math.max(16, Math.round(Math.sqrt(allocated_counts.length * 2.7)));
   return createPane(host ? `Chunks on ${host}` : 'Chunks',
-    host && `${formatPercent(localFraction)} local`,
+    host && `${formatPercent(localFraction)} ${volume.parent ? 'of its own chunks ' : ''}local`,
     createElement('div.chunks', {style: `--column-count: ${columnCount}`},
                   allocated_counts.map((count, index) => createCell(count, local_counts[index]))),
     createLegend({
-      local: 'local', partial: 'partly local', remote: 'on other hosts', unwritten: 'unwritten',
+      local: 'local', partial: 'partly local', remote: 'on other hosts',
+      unwritten: volume.parent ? 'inherited or unwritten' : 'unwritten',
       hidden: `one square is ${formatBytes(bytes_per_cell)}`,
     }));
 }
@@ -70,7 +71,8 @@ function createSnapshotTable(snapshots) {
     ['Snapshot', 'Created', 'Size', 'Retained', 'Clones', 'Attached to'],
     snapshots.map(snapshot => [
       `${snapshot.name}${snapshot.is_deleting ? ' (deleting)' : ''}`,
-      new Date(snapshot.unix_time_us / 1000).toLocaleString('en-GB'),
+      new Date(snapshot.unix_time_us / 1000)
+          .toLocaleString('en-GB', {dateStyle: 'medium', timeStyle: 'long'}),
       formatBytes(snapshot.size_bytes),
       snapshot.retained_bytes ? formatBytes(snapshot.retained_bytes) : 'unknown',
       String(snapshot.clone_count), snapshot.attached_hosts.join(', '),

@@ -103,9 +103,29 @@ std::string ControlPlaneGuard::describe_risk(const std::string& host,
   return risk.empty() ? liveness.alias_error : risk;
 }
 
-bool ControlPlaneGuard::has_service(const std::string& host) const {
+void ControlPlaneGuard::list_failed_etcd_members(bool allows_cached,
+                                                 Callback<void(std::vector<std::string>)> done) {
+  if (layout_.etcd_members.size() == 1) return done({});  // etcd_unavailable covers it.
+  const auto endpoints = std::make_shared<std::set<std::string>>();
+  const auto probe_member = [&](const auto& entry, const auto& finish) {
+    const std::string& endpoint = entry.first;
+    if (context_.hosts.get_host(find_host(endpoint)).has_grant()) return finish();
+    etcd_probes_.try_emplace(endpoint, context_.loop, *entry.second)
+        .first->second.check_etcd(allows_cached, [=](const absl::Status& status) {
+          if (!status.ok()) endpoints->insert(endpoint);
+          finish();
+        });
+  };
+  run_in_parallel(layout_.etcd_members, probe_member,
+                  [endpoints, done = std::move(done)]() mutable {
+                    done({endpoints->begin(), endpoints->end()});
+                  });
+}
+
+bool ControlPlaneGuard::may_have_needed_service(const std::string& host) const {
   const auto is_on_host = [&](const std::string& endpoint) { return find_host(endpoint) == host; };
   return is_on_host(own_endpoint_) ||
+         context_.hosts.get_host(find_host(own_endpoint_)).has_grant() ||
          std::ranges::any_of(layout_.etcd_members,
                              [&](const auto& entry) { return is_on_host(entry.first); }) ||
          std::ranges::any_of(layout_.hosts_by_alias,

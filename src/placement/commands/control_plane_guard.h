@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "placement/commands/control_plane_layout.h"
 #include "placement/control/context.h"
+#include "placement/state/etcd_probe.h"
 
 namespace remora::placement {
 
@@ -32,8 +33,12 @@ class ControlPlaneGuard {
                       Callback<void(const Liveness&)> done);
   // Returns why `host` must stay up if all hosts with a grant go down, or an empty string.
   std::string describe_risk(const std::string& host, const Liveness& liveness) const;
-  // True if this instance, an etcd member or an alias is known to be on the machine of `host`.
-  bool has_service(const std::string& host) const;
+  // True if this instance, an etcd member or an alias is known to be on the machine of `host`, or
+  // if this instance may go down: the addresses of its standbys are unknown.
+  bool may_have_needed_service(const std::string& host) const;
+  // Returns the endpoints of the etcd members that accept no write, and whose hosts have no grant.
+  // See EtcdProbe::check_etcd().
+  void list_failed_etcd_members(bool allows_cached, Callback<void(std::vector<std::string>)> done);
 
  private:
   // Returns the host on the machine of `endpoint`, or an empty string.
@@ -48,6 +53,7 @@ class ControlPlaneGuard {
   ControlPlaneLayout layout_;
   std::string own_endpoint_;
   std::map<std::string, rpc::Channel> instance_channels_;
+  std::map<std::string, EtcdProbe> etcd_probes_;
   Lifetime lifetime_;
 };
 

@@ -291,23 +291,35 @@ proto::HostStatus HostCommands::make_host_status(const HostView& host) const {
 void HostCommands::get_cluster_status(const proto::ClusterStatusRequest& request,
                                       ResultCallback<proto::ClusterStatus> done) {
   const bool awaits_reports = request.awaits_reports();
-  etcd_probe_.check_etcd(
-      !awaits_reports, [=, this, done = std::move(done)](const absl::Status& etcd_status) mutable {
-        auto reply = [this, etcd_status, done = std::move(done)]() mutable {
-          describe_cluster(etcd_status, std::move(done));
-        };
-        context_.monitor.await_reports(
-            awaits_reports ? context_.monitor.list_hosts() : std::vector<std::string>(),
-            [this, reply = std::move(reply)]() mutable {
-              reconciler_.call_when_current(std::move(reply));
-            });
-      });
+  auto await_reports = [=, this, done = std::move(done)](
+                           const absl::Status& etcd_status,
+                           const std::vector<std::string>& failed_etcd_members) mutable {
+    auto reply = [=, this, done = std::move(done)]() mutable {
+      describe_cluster(etcd_status, failed_etcd_members, std::move(done));
+    };
+    context_.monitor.await_reports(
+        awaits_reports ? context_.monitor.list_hosts() : std::vector<std::string>(),
+        [this, reply = std::move(reply)]() mutable {
+          reconciler_.call_when_current(std::move(reply));
+        });
+  };
+  etcd_probe_.check_etcd(!awaits_reports, [=, this, await_reports = std::move(await_reports)](
+                                              const absl::Status& etcd_status) mutable {
+    if (!etcd_status.ok()) return await_reports(etcd_status, {});
+    control_plane_.list_failed_etcd_members(!awaits_reports,
+                                            std::bind_front(std::move(await_reports), etcd_status));
+  });
 }
 
 void HostCommands::describe_cluster(const absl::Status& etcd_status,
+                                    const std::vector<std::string>& failed_etcd_members,
                                     ResultCallback<proto::ClusterStatus> done) {
   const auto status =
       std::make_shared<proto::ClusterStatus>(summarize_cluster(context_, reconciler_, etcd_status));
+  for (const std::string& endpoint : failed_etcd_members) {
+    add_condition(*status, kEtcdMemberDown,
+                  fmt::format("the etcd member at {} accepts no writes", endpoint));
+  }
   progress_.describe_copies(*status);
   std::vector<std::string> draining_hosts;
   for (const proto::ClusterStatus::Host& host : status->hosts()) {
@@ -318,7 +330,7 @@ void HostCommands::describe_cluster(const absl::Status& etcd_status,
   auto reply = [this, status, drains, etcd_status, done = std::move(done)]() mutable {
     for (const proto::DrainStatus& drain : *drains) {
       add_drain(*status, drain,
-                drain.is_complete() && !control_plane_.has_service(drain.host()) &&
+                drain.is_complete() && !control_plane_.may_have_needed_service(drain.host()) &&
                     !has_attached_snapshot(context_, drain.host()));
     }
     // Without etcd, another leader may have ended a grant or a drain.

@@ -19,7 +19,7 @@ namespace remora::placement {
 class HostCommands {
  public:
   HostCommands(Context context, Reconciler& reconciler, MaintenanceRegistry& maintenance,
-               const ControlPlaneGuard& control_plane)
+               ControlPlaneGuard& control_plane)
       : context_(context),
         reconciler_(reconciler),
         maintenance_(maintenance),
@@ -83,13 +83,15 @@ class HostCommands {
   void confirm_drains(std::vector<proto::DrainStatus*> drains, Callback<void()> done);
   void describe_hosts(std::vector<std::string> names, bool awaits_reports,
                       ResultCallback<proto::ListHostsResponse> done);
-  void describe_cluster(const absl::Status& etcd_status, ResultCallback<proto::ClusterStatus> done);
+  void describe_cluster(const absl::Status& etcd_status,
+                        const std::vector<std::string>& failed_etcd_members,
+                        ResultCallback<proto::ClusterStatus> done);
   proto::HostStatus make_host_status(const HostView& host) const;
 
   Context context_;
   Reconciler& reconciler_;
   MaintenanceRegistry& maintenance_;
-  const ControlPlaneGuard& control_plane_;
+  ControlPlaneGuard& control_plane_;
   ProgressTracker progress_;
   EtcdProbe etcd_probe_;
   Lifetime lifetime_;

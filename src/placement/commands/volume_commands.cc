@@ -21,6 +21,7 @@
 #include "placement/commands/volume_sources.h"
 #include "placement/commands/volume_update.h"
 #include "placement/commands/volume_verification.h"
+#include "placement/health/volume_diagnosis.h"
 #include "placement/health/volume_health.h"
 #include "placement/planning/initial_members.h"
 #include "placement/state/continuation.h"
@@ -330,7 +331,7 @@ void VolumeCommands::update_volume(const proto::VolumeUpdate& update, const Comm
 void VolumeCommands::list_volumes(const proto::ListVolumesRequest& request,
                                   ResultCallback<proto::ListVolumesResponse> done) {
   // An empty list for a mistyped name would suggest that the host has no volumes.
-  for (const std::string& host : {request.owner(), request.member_host()}) {
+  for (const std::string& host : {request.owner(), request.member_host(), request.related_host()}) {
     if (host.empty() || context_.monitor.is_registered(host)) continue;
     return done(make_unknown_host_error(host));
   }
@@ -345,6 +346,7 @@ void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, Statu
     std::string reason = reconciler_.get_wait_reason(id);
     if (const VersionedVolume* volume = context_.catalog.find_volume(id)) {
       reason = add_down_owner(context_, volume->record, reason);
+      if (reason.empty()) reason = describe_missing_local_copy(context_, volume->record);
     }
     const char* separator = status.wait_reason().empty() || reason.empty() ? "" : "; ";
     status.set_wait_reason(status.wait_reason() + separator + reason);

@@ -38,24 +38,49 @@ VolumeCondition get_condition(Context context, const Reconciler& reconciler,
   return condition != nullptr ? *condition : assess_volume(context, context.make_layout(record));
 }
 
-bool matches_condition_filters(const VolumeCondition& condition,
+bool is_owner(const proto::VolumeRecord& record, std::string_view host) {
+  return has_guest(record) && record.attachment().host() == host;
+}
+
+bool has_member_on(const proto::VolumeRecord& record, std::string_view host) {
+  return std::ranges::count(record.members(), host, &proto::Member::host) > 0;
+}
+
+bool matches_search(const proto::VolumeRecord& record, const VolumeCondition& condition,
+                    const std::string& search_text) {
+  const std::string text = absl::AsciiStrToLower(search_text);
+  const auto contains_text = [&](std::string_view value) {
+    return absl::StrContains(absl::AsciiStrToLower({value.data(), value.size()}), text);
+  };
+  const auto is_named_member = [&](const proto::Member& member) {
+    return absl::EqualsIgnoreCase(member.host(), text);
+  };
+  return contains_text(record.name()) || contains_text(record.attachment().vm().name()) ||
+         std::ranges::any_of(record.labels(), contains_text) ||
+         (condition.type != nullptr && contains_text(condition.type->code)) ||
+         absl::EqualsIgnoreCase(proto::VolumeState_Name(get_state(record)),
+                                "volume_state_" + text) ||
+         (has_guest(record) && absl::EqualsIgnoreCase(record.attachment().host(), text)) ||
+         (condition.is_at_risk() && std::ranges::any_of(record.members(), is_named_member));
+}
+
+bool matches_condition_filters(const proto::VolumeRecord& record, const VolumeCondition& condition,
                                const proto::ListVolumesRequest& request) {
   return (!request.is_degraded() || condition.online_copy_count < kCopyCount) &&
-         (!request.is_at_risk() || condition.is_at_risk());
+         (!request.is_at_risk() || condition.is_at_risk()) &&
+         (request.search_text().empty() ||
+          matches_search(record, condition, request.search_text()));
 }
 
 bool matches_record_filters(const proto::VolumeRecord& record,
                             const proto::ListVolumesRequest& request) {
-  return (request.owner().empty() ||
-          (has_guest(record) && record.attachment().host() == request.owner())) &&
-         (request.member_host().empty() ||
-          std::ranges::count(record.members(), request.member_host(), &proto::Member::host) > 0) &&
+  return (request.owner().empty() || is_owner(record, request.owner())) &&
+         (request.member_host().empty() || has_member_on(record, request.member_host())) &&
+         (request.related_host().empty() || is_owner(record, request.related_host()) ||
+          has_member_on(record, request.related_host())) &&
          (request.state() == proto::VOLUME_STATE_UNSPECIFIED ||
           request.state() == get_state(record)) &&
-         metadata::matches_selectors(record.labels(), request.label_selectors()) &&
-         (request.name_substring().empty() ||
-          absl::StrContains(absl::AsciiStrToLower(record.name()),
-                            absl::AsciiStrToLower(request.name_substring())));
+         metadata::matches_selectors(record.labels(), request.label_selectors());
 }
 
 // Puts the length before each number, so that "vm-2" precedes "vm-100".
@@ -95,7 +120,9 @@ SortKey make_sort_key(const proto::VolumeRecord& record, const VolumeCondition& 
 std::optional<std::map<std::string, VolumeId>> find_candidates(
     Context context, const Reconciler& reconciler, const proto::ListVolumesRequest& request) {
   std::vector<VolumeId> ids;
-  if (const std::string& host = request.owner().empty() ? request.member_host() : request.owner();
+  // Each filter that is set selects a subset of its host's volumes.
+  if (const std::string host =
+          std::max({request.owner(), request.member_host(), request.related_host()});
       !host.empty()) {
     const auto& volumes = context.catalog.get_volumes_on(host);
     if (std::ssize(volumes) > kMaxExaminedVolumeCount) return std::nullopt;
@@ -133,7 +160,7 @@ std::string scan_page(Context context, const Reconciler& reconciler,
     const proto::VolumeRecord& record = context.catalog.find_volume(entry->second)->record;
     if (matches_record_filters(record, request)) {
       const VolumeCondition condition = get_condition(context, reconciler, record);
-      if (matches_condition_filters(condition, request) && !visit(record, condition))
+      if (matches_condition_filters(record, condition, request) && !visit(record, condition))
         return entry->first;
     }
     if (count == kMaxExaminedVolumeCount) return entry->first;

@@ -27,6 +27,7 @@ inline constexpr ConditionType kVolumeStateUnknown{"volume_state_unknown", proto
 inline constexpr ConditionType kVolumeDomainShared{"volume_domain_shared", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kHostDown{"host_down", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kHostWithoutEtcd{"host_without_etcd", proto::SEVERITY_WARNING};
+inline constexpr ConditionType kEtcdMemberDown{"etcd_member_down", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kMaintenanceUnsafe{"maintenance_unsafe", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kStoreFailed{"store_failed", proto::SEVERITY_WARNING};
 inline constexpr ConditionType kStoreUnresponsive{"store_unresponsive", proto::SEVERITY_WARNING};
@@ -41,12 +42,14 @@ inline constexpr ConditionType kCoreWait{"core_wait", proto::SEVERITY_INFO};
 
 // By descending severity.
 inline constexpr std::array kConditionTypes{
-    &kEtcdUnavailable,    &kVolumeOwnerDown,     &kVolumeStalled,     &kVolumeCopiesCritical,
-    &kRequestsBlocked,    &kWritesLost,          &kStoreNearlyFull,   &kVolumeDegraded,
-    &kVolumeStateUnknown, &kVolumeDomainShared,  &kHostDown,          &kHostWithoutEtcd,
-    &kMaintenanceUnsafe,  &kStoreFailed,         &kStoreUnresponsive, &kStoreSpaceLow,
-    &kPlanningPaused,     &kVolumeInMaintenance, &kHostInMaintenance, &kCopyingPaused,
-    &kDrainStuck,         &kDomainGroupUnused,   &kCoreWait};
+    &kEtcdUnavailable,      &kVolumeOwnerDown,   &kVolumeStalled,
+    &kVolumeCopiesCritical, &kRequestsBlocked,   &kWritesLost,
+    &kStoreNearlyFull,      &kVolumeDegraded,    &kVolumeStateUnknown,
+    &kVolumeDomainShared,   &kHostDown,          &kHostWithoutEtcd,
+    &kEtcdMemberDown,       &kMaintenanceUnsafe, &kStoreFailed,
+    &kStoreUnresponsive,    &kStoreSpaceLow,     &kPlanningPaused,
+    &kVolumeInMaintenance,  &kHostInMaintenance, &kCopyingPaused,
+    &kDrainStuck,           &kDomainGroupUnused, &kCoreWait};
 
 // The caller sets the subject.
 proto::Condition make_condition(const ConditionType& type, std::string message);

@@ -1,5 +1,6 @@
 #include "placement/health/cluster_status.h"
 
+#include "metadata/clones.h"
 #include "placement/health/volume_reasons.h"
 
 namespace remora::placement {
@@ -85,22 +86,35 @@ bool check_grant(Context context, const Reconciler& reconciler, const HostView& 
   return !has_local_guest;
 }
 
+// Returns the possible causes that the record shows, each after "; ".
+std::string describe_blocking(const proto::VolumeRecord& record) {
+  std::string text;
+  if (const std::string parent = metadata::get_parent_name(record); !parent.empty())
+    text += fmt::format("; it may wait for the copies of its parent {}", parent);
+  if (record.attachment().has_vm() || record.successor().attachment().has_vm()) {
+    text +=
+        "; if its libvirt domain is migrating, run remora-activate on the host, which loses "
+        "nothing";
+  }
+  return text;
+}
+
 // Covers every cause that no condition of the volume names, such as a bug.
 void add_blocked_requests(Context context, const Reconciler& reconciler, const std::string& host,
                           proto::ClusterStatus& status) {
   std::vector<std::string> names;
+  std::string advice;
   for (const VolumeId id : context.monitor.get_reported_state(host).get_blocked_volumes()) {
     const VolumeCondition* condition = reconciler.find_condition(id);
     if (condition != nullptr && condition->is_stalled()) continue;
     const VersionedVolume* volume = context.catalog.find_volume(id);
+    if (names.empty() && volume != nullptr) advice = describe_blocking(volume->record);
     names.push_back(volume != nullptr ? volume->record.name() : fmt::format("{:016x}", id));
   }
   if (names.empty()) return;
   add_condition(status, kRequestsBlocked,
-                fmt::format("a guest's request to volume {} (1 of {}) has waited for over 10 s; "
-                            "if its libvirt domain is migrating, run remora-activate on the host, "
-                            "which loses nothing",
-                            names.front(), names.size()))
+                fmt::format("a guest's request to volume {} (1 of {}) has waited for over 10 s{}",
+                            names.front(), names.size(), advice))
       .set_host(host);
 }
 

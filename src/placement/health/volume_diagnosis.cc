@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "placement/planning/planner.h"
+
 namespace remora::placement {
 namespace {
 
@@ -53,6 +55,18 @@ void diagnose_members(const proto::VolumeRecord& record, const Inspections& insp
   for (MemberStatus& entry : *status.mutable_members()) {
     if (needs_copy(entry)) set_copy_bottleneck(entry, status);
   }
+}
+
+std::string describe_missing_local_copy(Context context, const proto::VolumeRecord& record) {
+  if (!has_guest(record) || record.has_successor()) return "";
+  const VolumeLayout layout = context.make_layout(record);
+  const HostView& host = context.hosts.get_host(record.attachment().host());
+  const MemberView* member = layout.find_member_on(host);
+  if (!host.is_in_service() || (member != nullptr && !member->is_spare()) ||
+      choose_copy_store(layout, host, kAdmissionPercent) != nullptr)
+    return "";
+  return fmt::format("its data cannot follow the guest: no store of {} has room below {}%",
+                     host.name, kAdmissionPercent);
 }
 
 }  // namespace remora::placement

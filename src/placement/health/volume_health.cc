@@ -55,6 +55,8 @@ absl::StatusOr<Holding> decode_holding(const proto::VolumeRecord& record,
   ChunkSet complete_chunks{ChunkIndex(0), ChunkIndex(chunk_count)};
   complete_chunks.remove(replica->coverage.find_incomplete_chunks(commit_point));
   complete_chunks.remove(replica->damaged_chunks);
+  // The members learn of the first commits later than the guest.
+  if (!inspection.has_report()) complete_chunks = {};
   return Holding{&member, *std::move(replica), *std::move(data_chunks), std::move(complete_chunks)};
 }
 

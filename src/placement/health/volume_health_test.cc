@@ -69,6 +69,13 @@ TEST_F(VolumeHealthTest, HealthyVolumeHasThreeCopiesAndIsLocal) {
   EXPECT_EQ(compute_status().allocated_bytes(), 4 * kChunkBytes);
 }
 
+TEST_F(VolumeHealthTest, AbsentReplicaIsIncompleteBeforeAnyMemberKnowsOfACommit) {
+  for (uint64_t id = 1; id <= 4; ++id) get_report(id).set_commit_point(0);
+  inspections[ReplicaId(1)] = {};
+  EXPECT_EQ(compute_status().members(0).completeness(), 0);
+  EXPECT_EQ(compute_status().locality(), 0);
+}
+
 TEST_F(VolumeHealthTest, TwoMembersOnOneHostAreOneCopy) {
   record.mutable_members(2)->set_host("host2");
   EXPECT_EQ(count_copies(), 2);
