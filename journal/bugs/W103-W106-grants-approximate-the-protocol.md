@@ -14,3 +14,12 @@ The simulated owners had never announced their new members, which nothing had re
 **Cost.** A third grant among one volume's five witnesses waits. A patch cycle waits for `snapshot detach`.
 
 Standby placement instances are covered in [W123](W123-status-page.md).
+
+## W171 and W172
+
+An independent model tester of the runbook found two more.
+
+| Id | Symptom | Fix | Test |
+|---|---|---|---|
+| W171 | `snapshot attach` succeeded on a host with a grant, and the reboot ended its reader. | It passes the same check as `volume attach`, and blocks a grant while it runs. | `HostWithAGrantRefusesASnapshotsReader` |
+| W172 | A grant with `--allow-attached` skips the control plane's probes, but made etcd's only host safe to reboot. The label also outlasted the failure of another etcd member. | `status` applies the grant's rule to the current probes of etcd's members, and to the last one of the placement instances. | `GrantWithoutProbesDoesNotMakeANeededServiceSafeToReboot`, `FailureOfAnotherEtcdMemberMakesAGrantUnsafe` |

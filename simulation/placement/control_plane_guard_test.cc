@@ -12,6 +12,15 @@ class GrantFixture : public ServiceFixture {
     return readiness.is_ready() ? "granted" : readiness.control_plane_risk();
   }
 
+  std::vector<std::string> list_safe_hosts() {
+    std::vector<std::string> names;
+    const proto::ClusterStatus status = get_status();
+    for (const auto& host : status.hosts()) {
+      if (host.is_safe_to_reboot()) names.push_back(host.name());
+    }
+    return names;
+  }
+
   proto::StartMaintenanceRequest request;
 };
 
@@ -73,15 +82,22 @@ TEST_F(ControlPlaneGuardTest, KeepsTheLastPlacementInstance) {
   EXPECT_EQ(request_grant("host4"), "granted");
 }
 
+TEST_F(ControlPlaneGuardTest, GrantWithoutProbesDoesNotMakeANeededServiceSafeToReboot) {
+  request.set_allows_attached_volumes(true);
+  for (const char* host : {"host0", "host3", "host5"}) ASSERT_EQ(request_grant(host), "granted");
+  EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host0", "host5"));
+  ASSERT_EQ(request_grant("host1"), "granted");
+  EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host5"));
+}
+
+TEST_F(ControlPlaneGuardTest, FailureOfAnotherEtcdMemberMakesAGrantUnsafe) {
+  ASSERT_EQ(request_grant("host0"), "granted");
+  hosts.at("host1").store.set_reachable(false);
+  EXPECT_THAT(list_safe_hosts(), testing::IsEmpty());
+  EXPECT_THAT(get_status().DebugString(), testing::HasSubstr("do not reboot it: online etcd"));
+}
+
 TEST_F(ControlPlaneGuardTest, DrainedHostWithAServiceIsSafeToRebootOnlyWithAGrant) {
-  const auto list_safe_hosts = [this] {
-    std::vector<std::string> names;
-    const proto::ClusterStatus status = get_status();
-    for (const auto& host : status.hosts()) {
-      if (host.is_safe_to_reboot()) names.push_back(host.name());
-    }
-    return names;
-  };
   for (const char* host : {"host0", "host1", "host4", "host5"}) drain_host(host);
   EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host5"));
   EXPECT_EQ(request_grant("host0"), "granted");

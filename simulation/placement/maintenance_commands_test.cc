@@ -316,5 +316,18 @@ TEST_F(MaintenanceTest, AttachedSnapshotBlocksTheGrant) {
   EXPECT_EQ(request_grant("host5"), "granted");
 }
 
+TEST_F(MaintenanceTest, HostWithAGrantRefusesASnapshotsReader) {
+  start_cluster(6);
+  change_volume(get_record("db").id(),
+                [](proto::VolumeRecord& record) { record.add_snapshots()->set_name("monday"); });
+  ASSERT_EQ(request_grant("host5"), "granted");
+  proto::SnapshotRequest request;
+  request.set_name("db");
+  request.set_snapshot("monday");
+  request.set_host("host5");
+  EXPECT_THAT(call(rpc::kAttachSnapshot, request).status().ToString(), HasSubstr("in maintenance"));
+  EXPECT_EQ(get_record("db").snapshots(0).attached_hosts_size(), 0);
+}
+
 }  // namespace
 }  // namespace remora::placement

@@ -59,10 +59,15 @@ void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& req
       finish();
     });
   };
-  run_in_parallel(liveness->etcd_members, probe_member, [=, done = std::move(done)]() mutable {
-    run_in_parallel(liveness->placement_instances, probe_placement,
-                    [liveness, done = std::move(done)]() mutable { done(*liveness); });
-  });
+  run_in_parallel(liveness->etcd_members, probe_member,
+                  [=, this, done = std::move(done)]() mutable {
+                    run_in_parallel(liveness->placement_instances, probe_placement,
+                                    [this, liveness, done = std::move(done)]() mutable {
+                                      if (liveness->placement_instances.contains(own_endpoint_))
+                                        probed_instances_ = liveness->placement_instances;
+                                      done(*liveness);
+                                    });
+                  });
 }
 
 void ControlPlaneGuard::probe_instance(const std::string& endpoint, StatusCallback done) {
@@ -103,8 +108,8 @@ std::string ControlPlaneGuard::describe_risk(const std::string& host,
   return risk.empty() ? liveness.alias_error : risk;
 }
 
-void ControlPlaneGuard::list_failed_etcd_members(bool allows_cached,
-                                                 Callback<void(std::vector<std::string>)> done) {
+void ControlPlaneGuard::list_failed_etcd_members(
+    bool allows_cached, Callback<void(const std::vector<std::string>&)> done) {
   if (layout_.etcd_members.size() == 1) return done({});  // etcd_unavailable covers it.
   const auto endpoints = std::make_shared<std::set<std::string>>();
   const auto probe_member = [&](const auto& entry, const auto& finish) {
@@ -120,6 +125,24 @@ void ControlPlaneGuard::list_failed_etcd_members(bool allows_cached,
                   [endpoints, done = std::move(done)]() mutable {
                     done({endpoints->begin(), endpoints->end()});
                   });
+}
+
+std::map<std::string, std::string> ControlPlaneGuard::list_grant_risks(
+    const std::vector<std::string>& failed_etcd_members) const {
+  std::map<std::string, std::string> members;
+  for (const auto& [endpoint, client] : layout_.etcd_members) members[endpoint];
+  for (const std::string& endpoint : failed_etcd_members) members[endpoint] = kNoAnswer;
+  std::map<std::string, Liveness> services;  // By host.
+  for (const auto& [endpoint, failure] : members)
+    services[find_host(endpoint)].etcd_members = members;
+  services[find_host(own_endpoint_)].placement_instances = probed_instances_;
+  std::map<std::string, std::string> risks;
+  for (const auto& [host, liveness] : services) {
+    if (!context_.hosts.get_host(host).has_grant()) continue;
+    if (std::string risk = describe_risk(host, liveness); !risk.empty())
+      risks[host] = std::move(risk);
+  }
+  return risks;
 }
 
 bool ControlPlaneGuard::may_have_needed_service(const std::string& host) const {

@@ -36,9 +36,14 @@ class ControlPlaneGuard {
   // True if this instance, an etcd member or an alias is known to be on the machine of `host`, or
   // if this instance may go down: the addresses of its standbys are unknown.
   bool may_have_needed_service(const std::string& host) const;
+  // Returns describe_risk() for each host that has a grant and a service that cannot go down. A
+  // grant may have skipped the probes, or precede a failure.
+  std::map<std::string, std::string> list_grant_risks(
+      const std::vector<std::string>& failed_etcd_members) const;
   // Returns the endpoints of the etcd members that accept no write, and whose hosts have no grant.
   // See EtcdProbe::check_etcd().
-  void list_failed_etcd_members(bool allows_cached, Callback<void(std::vector<std::string>)> done);
+  void list_failed_etcd_members(bool allows_cached,
+                                Callback<void(const std::vector<std::string>&)> done);
 
  private:
   // Returns the host on the machine of `endpoint`, or an empty string.
@@ -54,6 +59,8 @@ class ControlPlaneGuard {
   std::string own_endpoint_;
   std::map<std::string, rpc::Channel> instance_channels_;
   std::map<std::string, EtcdProbe> etcd_probes_;
+  // From the last probe of the placement instances.
+  std::map<std::string, std::string> probed_instances_{{own_endpoint_, ""}};
   Lifetime lifetime_;
 };
 

@@ -320,6 +320,14 @@ void HostCommands::describe_cluster(const absl::Status& etcd_status,
     add_condition(*status, kEtcdMemberDown,
                   fmt::format("the etcd member at {} accepts no writes", endpoint));
   }
+  for (const auto& [name, risk] : control_plane_.list_grant_risks(failed_etcd_members)) {
+    const auto host =
+        std::ranges::find(*status->mutable_hosts(), name, &proto::ClusterStatus::Host::name);
+    if (host == status->mutable_hosts()->end()) continue;
+    host->clear_is_safe_to_reboot();
+    if (host->is_up() && !failed_etcd_members.empty())
+      add_condition(*status, kMaintenanceUnsafe, "do not reboot it: " + risk).set_host(name);
+  }
   progress_.describe_copies(*status);
   std::vector<std::string> draining_hosts;
   for (const proto::ClusterStatus::Host& host : status->hosts()) {

@@ -6,6 +6,7 @@
 #include "placement/commands/change_confirmation.h"
 #include "placement/commands/clone_transactions.h"
 #include "placement/commands/member_refresher.h"
+#include "placement/commands/ownership_table.h"
 #include "placement/commands/snapshot_creation.h"
 #include "placement/commands/volume_inspection.h"
 #include "placement/commands/volume_update.h"
@@ -219,6 +220,12 @@ void SnapshotCommands::attach_snapshot(const proto::SnapshotRequest& request,
   auto attach = [=, this](const HostView* host, AttachmentCallback done) {
     if (!host->is_up)
       return done(absl::FailedPreconditionError(fmt::format("host '{}' is down", host->name)));
+    // No guest of the volume exempts the snapshot's reader.
+    if (absl::Status status = check_maintenance(*host, /*record=*/{}, /*is_abort=*/false);
+        !status.ok())
+      return done(status);
+    done = context_.arrivals.track_until_done(host->name, request.name(), limits.deadline,
+                                              std::move(done));
     change_record(request.name(), limits, add_host,
                   on_success(std::move(done),
                              std::bind_front(&SnapshotCommands::update_export, this, request)));
