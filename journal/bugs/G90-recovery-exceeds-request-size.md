@@ -26,7 +26,8 @@ The same mistake elsewhere:
 
 **Cost.** More transactions, only where records average over 4 KiB.
 
-**Not covered.** The survey does not check etcd's quota, and a recovery writes a new revision of every record.
+**The quota.** A recovery writes a new revision of every record. The [limit on snapshots and the compactions](../etcd-history.md) leave room for that in the
+default quota. The survey cannot check a smaller one, which etcd 3.4 does not report.
 
 **Tests.** `WritesRecordsThatExceedOneRequest`, `SealsNothingIfEtcdCannotStoreARecord`, `BoundsAPageInKeysAndInBytes`, and
 `AcceptsATransactionOfTheEstimatedMaximumSize` against a real etcd. No test builds a backup of 2 GiB.

@@ -1,6 +1,5 @@
 // Scripted faults around snapshots. SnapshotChecker reports most failures.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "metadata/keys.h"
 #include "metadata/snapshots.h"
@@ -249,7 +248,7 @@ TEST_P(SnapshotScenarioTest, DeletionSucceedsAfterTheOwnerHasFailedDuringItsTake
   ASSERT_TRUE(cluster->run_until([&] { return volume->record.epoch() > epoch; }, 10s));
   owner->get_process().crash();
   ASSERT_TRUE(simulation->run_for(30s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(delete_snapshot(0)) << "G197", "G197");
+  EXPECT_TRUE(delete_snapshot(0));
 }
 
 TEST_P(SnapshotScenarioTest, ConcurrentDeletionsOfOneVolumeSucceed) {

@@ -20,6 +20,8 @@ constexpr Duration kCallTimeout = 10s;
 constexpr Duration kSpaceRetryDelay = 5s;
 constexpr Duration kReplicaRetryDelay = 1s;
 constexpr Duration kRestartRetryDelay = 2s;
+// A restarting host claims its volumes before it is seen to be up.
+constexpr Duration kAbandonedClaimTimeout = 10s;
 constexpr Duration kReadRetryDelay = 500ms;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr int kMaxRetryDoublings = 6;
@@ -197,7 +199,9 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
   if (record.has_attachment() && !context_.hosts.get_host(owner).is_up) {
     wait_reason_ = describe_down_owner(owner);
     const HostView& guest_host = context_.hosts.get_host(record.attachment().host());
-    if (may_attach && (!has_guest(record) || needs_deputy(context_, record, guest_host)) &&
+    if (may_attach &&
+        (!has_guest(record) || needs_deputy(context_, record, guest_host) ||
+         is_claim_abandoned(record, guest_host)) &&
         pacer_.request_slot(id_)) {
       attach_internally(volume);
     }
@@ -406,6 +410,16 @@ bool VolumeController::is_converged(const proto::VolumeRecord& record,
            return member.role() == proto::ROLE_SPARE || state->is_complete() ||
                   !state->is_accepting_writes();
          });
+}
+
+// The members store no change to the snapshots until a takeover finishes.
+bool VolumeController::is_claim_abandoned(const proto::VolumeRecord& record,
+                                          const HostView& guest_host) {
+  if (!has_running_takeover(record) || guest_host.is_up || guest_host.is_awaiting_poll)
+    return false;
+  if (std::exchange(down_claim_epoch_, record.epoch()) != record.epoch())
+    claim_timer_.start(kAbandonedClaimTimeout, [this] { request_run_(); });
+  return !claim_timer_.is_running();
 }
 
 bool VolumeController::must_replace_internal_owner(const VersionedVolume& volume,

@@ -82,6 +82,8 @@ class VolumeController {
   bool needs_internal_attachment(const proto::VolumeRecord& record, const Plan& plan);
   bool is_converged(const proto::VolumeRecord& record,
                     const proto::OwnedVolumeReport* report) const;
+  // Call while the owner's host is down.
+  bool is_claim_abandoned(const proto::VolumeRecord& record, const HostView& guest_host);
   bool must_replace_internal_owner(const VersionedVolume& volume, const VolumeLayout& layout);
   // Returns false if no host can receive the attachment.
   bool attach_internally(const VersionedVolume& volume);
@@ -113,6 +115,8 @@ class VolumeController {
   Timer reattach_timer_;
   InternalOwnerTracker internal_owner_;
   Timer internal_owner_timer_;
+  uint64_t down_claim_epoch_ = 0;  // Of the last takeover whose host was seen down.
+  Timer claim_timer_{context_.loop};
   bool is_suspended_ = false;
   std::string wait_reason_;
   VolumeCondition condition_;
