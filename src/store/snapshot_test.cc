@@ -170,6 +170,22 @@ TEST_F(SnapshotTest, ReadOfAListedVersionStaysInItsInterval) {
   EXPECT_EQ(read_version(listed), IoError::kOutdated);
 }
 
+// The first two versions resolve to one address, and the third is two blocks after it.
+TEST_F(SnapshotTest, ReadOfOneAddressTwiceMarksNothingDamaged) {
+  const Sequence listed = write_version(0);
+  const Sequence last = write_version(0, 3);
+  run_checkpoint();
+  const std::array blocks{BlockIndex(0), BlockIndex(0), BlockIndex(2)};
+  const std::array versions{BlockVersion{blocks[0], listed}, BlockVersion{blocks[1], last},
+                            BlockVersion{blocks[2], last}};
+  for (const ReadPriority priority : {ReadPriority::kGuest, ReadPriority::kBackground}) {
+    EXPECT_EQ(run_read(get_replica(), blocks, last_read_versions,
+                       [&](auto done) { get_replica().read_versions(versions, priority, done); }),
+              IoError::kNone);
+  }
+  EXPECT_TRUE(get_replica().get_damaged_blocks().empty());
+}
+
 TEST_F(SnapshotTest, ReadFindsAVersionThatACheckpointMovesBetweenTwoLookups) {
   // The commit precedes the first or the second lookup, or follows that of the history row.
   for (const int old_lookup_count : {0, 1, 2}) {

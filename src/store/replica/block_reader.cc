@@ -197,8 +197,12 @@ BlockReader::Extent BlockReader::make_extent(const Read& read, uint8_t begin, ui
   const std::span indexes = std::span(read.disk_indexes).subspan(begin, end - begin);
   const Address address = read.entries[indexes.front()].address;
   const uint64_t block_count = read.entries[indexes.back()].address - address + 1;
-  if (block_count == indexes.size() && std::ranges::is_sorted(indexes) &&
-      block_count == indexes.back() - indexes.front() + 1U) {
+  // A read may name one address twice, so the first and the last address prove nothing.
+  const auto is_discontiguous = [&](uint8_t index, uint8_t next_index) {
+    return next_index != index + 1 ||
+           read.entries[next_index].address != read.entries[index].address + 1;
+  };
+  if (std::ranges::adjacent_find(indexes, is_discontiguous) == indexes.end()) {
     return {address, read.buffer.slice(indexes.front() * kBlockBytes, block_count * kBlockBytes)};
   }
   return {address, Buffer(block_count * kBlockBytes), /*is_staged=*/true};
