@@ -33,6 +33,21 @@ uint64_t get_log_bytes(const DeviceConfig& device) {
   return device.capacity_bytes / kBlockBytes * kBlockBytes;
 }
 
+// A raw device may be larger than its store, so only the superblock shows a wrong capacity.
+absl::Status check_formatted_size(const std::string& directory, const proto::Superblock& superblock,
+                                  uint64_t size_bytes) {
+  const uint64_t formatted_bytes = store::get_formatted_bytes(superblock);
+  std::error_code error;
+  if (!fs::exists(fs::path(directory) / kStoreMapName / "CURRENT", error) ||
+      (size_bytes >= formatted_bytes &&
+       size_bytes - formatted_bytes < superblock.segment_blocks() * kBlockBytes)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("the store in {} has {} bytes, but the configured size is {} bytes", directory,
+                  formatted_bytes, size_bytes));
+}
+
 // Version 0.4.1 used the three fields that are zero. The list of removed hosts ends at the first
 // word that is no hexadecimal number.
 std::string encode_label(const DirectoryLabel& label) {
@@ -232,6 +247,7 @@ class FileDataDirectory final : public StoppableDataDirectory {
       if (superblock) {
         REMORA_RETURN_IF_ERROR(
             store::check_host_name("data file", superblock->host_name(), options_.host_name));
+        REMORA_RETURN_IF_ERROR(check_formatted_size(path_, *superblock, size_bytes_));
       }
       // Another program's header may have replaced only one slot.
       if (!are_all_slots_intact && (fs::is_symlink(log_path_) || fs::is_block_file(log_path_))) {
@@ -369,8 +385,13 @@ std::unique_ptr<StoppableDataDirectory> create_file_data_directory(Reactor& reac
 
 absl::Status check_capacities(const NodeConfig& config) {
   for (const DeviceConfig& device : config.devices) {
-    REMORA_RETURN_IF_ERROR(
-        check_disk_size(device.directory + "/" + kStoreLogName, get_log_bytes(device)));
+    const std::string log_path = device.directory + "/" + kStoreLogName;
+    REMORA_RETURN_IF_ERROR(check_disk_size(log_path, get_log_bytes(device)));
+    // An unreadable superblock takes only that device out of service.
+    if (const auto superblock = read_superblock(log_path).value_or(std::nullopt)) {
+      REMORA_RETURN_IF_ERROR(
+          check_formatted_size(device.directory, *superblock, get_log_bytes(device)));
+    }
   }
   return absl::OkStatus();
 }

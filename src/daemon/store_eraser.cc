@@ -105,8 +105,11 @@ CommandResult erase_store(const std::string& directory, bool is_forced) {
   if (!are_all_slots_intact) REMORA_RETURN_IF_ERROR(check_no_foreign_signature(log_path));
   const off_t size_bytes = lseek(log.get(), 0, SEEK_END);
   if (size_bytes < 0) return make_errno_status("cannot determine the size of {}", log_path);
+  // A raw device may be larger than its store.
   const DeviceConfig device{directory,
-                            static_cast<uint64_t>(size_bytes) / kBlockBytes * kBlockBytes};
+                            fs::is_block_file(log_path) && !is_forced
+                                ? store::get_formatted_bytes(*superblock)
+                                : static_cast<uint64_t>(size_bytes) / kBlockBytes * kBlockBytes};
   // Opening the store creates files, which its daemon must be able to use after a refusal.
   REMORA_ASSIGN_OR_RETURN(const uid_t owner, get_file_owner(directory));
   if (!is_forced && geteuid() == 0 && owner != 0)

@@ -126,7 +126,7 @@ absl::Status StoreLoader::check_store(const absl::StatusOr<proto::Superblock>& s
 
 absl::Status StoreLoader::check_geometry() {
   const uint64_t segment_bytes = store_.superblock.segment_blocks() * kBlockBytes;
-  const uint64_t formatted_bytes = store_.superblock.segment_count() * segment_bytes;
+  const uint64_t formatted_bytes = get_formatted_bytes(store_.superblock);
   if (disk_bytes_ < formatted_bytes) {
     return absl::FailedPreconditionError(fmt::format(
         "a capacity of {} bytes is less than the store's {} bytes; a store cannot shrink",

@@ -197,6 +197,14 @@ def test_store_on_a_block_device(cluster, tmp_path):
         store_ids = wait_for_stores(cluster, "host0", ["host0"])
         guest = create_filled_guest(cluster)
         cluster.kill("host0")
+        with pytest.raises(CommandError, match="holds 1 replica"):
+            cluster.run(f"store erase {cluster.get_data_directory('host0')}")
+        for capacity in ("224MiB", "288MiB"):
+            path, content = edit_config(cluster, "capacity", capacity)
+            for command in (f"node --config {path} --check", "dev restart host0"):
+                with pytest.raises(CommandError, match="configured size"):
+                    cluster.run(command)
+            path.write_text(content)
         cluster.restart("host0")
         assert wait_for_stores(cluster, "host0", store_ids) == store_ids
         guest.connect(guest.uri)

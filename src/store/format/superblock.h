@@ -12,6 +12,10 @@ namespace remora::store {
 inline constexpr uint32_t kDataFileFormatVersion = 2;
 inline constexpr uint64_t kSuperblockSlotCount = 2;
 
+// The capacity, rounded down to whole segments.
+inline uint64_t get_formatted_bytes(const proto::Superblock& superblock) {
+  return superblock.segment_count() * superblock.segment_blocks() * kBlockBytes;
+}
 Address get_superblock_address(const proto::Superblock& superblock);
 Buffer encode_superblock(const proto::Superblock& superblock);
 
