@@ -26,6 +26,9 @@ class TrackedStore::TrackedReplica final : public Replica {
   std::map<Sequence, uint64_t> estimate_snapshot_bytes() const override {
     return replica_.estimate_snapshot_bytes();
   }
+  bool exceeds_allowance(const StoreUsage& usage) override {
+    return replica_.exceeds_allowance(usage);
+  }
   std::vector<BlockVersion> get_damaged_versions() const override {
     return replica_.get_damaged_versions();
   }

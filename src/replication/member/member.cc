@@ -140,7 +140,7 @@ void Member::finish_append(SlotPool<rpc::Responder>::Slot slot, IoError error, I
 bool Member::lacks_space() const {
   const StoreUsage usage = context_.store.get_usage();
   if (!replica_.is_promoted()) return !usage.has_space_for_copies();
-  return allowance_.is_exceeded(usage, replica_.estimate_live_bytes());
+  return replica_.exceeds_allowance(usage);
 }
 
 bool Member::record_activity(Instant now) {

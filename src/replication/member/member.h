@@ -6,7 +6,6 @@
 #include "replication/member/request_rate_meter.h"
 #include "replication/member/sharing_detector.h"
 #include "replication/member/snapshot_source.h"
-#include "replication/member/space_allowance.h"
 #include "replication/member/store_continuity.h"
 #include "replication/protocol/latency_meter.h"
 #include "replication/protocol/wire.h"
@@ -95,7 +94,6 @@ class Member {
   bool is_unconfirmed_ = true;  // No owner has found it current in this boot.
   bool is_intact_;              // Otherwise the store may have been rolled back unnoticed.
   bool has_lost_writes_ = false;
-  mutable SpaceAllowance allowance_;
   proto::Successor direct_successor_;  // Of the stored record.
   uint64_t snapshots_version_;         // Of the stored record.
   Instant last_heartbeat_time_ = context_.host.loop.get_time();

@@ -98,6 +98,8 @@ struct ReplicaInfo {
   uint64_t chunk_count = 0;  // Only grows.
 };
 
+struct StoreUsage;
+
 // Every completion runs, with kDeleted or kDeviceFailed if need be, unless the store is closed or
 // destroyed.
 class Replica {
@@ -126,6 +128,11 @@ class Replica {
   // Divides that by the oldest snapshot that contains each version. Omits snapshots without any.
   // If the replica learns a snapshot after a later one, that one may keep counting its versions.
   virtual std::map<Sequence, uint64_t> estimate_snapshot_bytes() const = 0;
+  // Whether a promoted replica should take no further data. Overwrites need no space after the next
+  // checkpoint, so a nearly full store stops only the replicas that have grown since it became so,
+  // also across restarts. Together, the allowances take a third of the store's margin; appends in
+  // flight take the rest. Call it with the store's usage whenever the replica may have grown.
+  virtual bool exceeds_allowance(const StoreUsage& usage) = 0;
   // The current and retained versions that failed verification in a read, in cleaning or in a
   // scrub, in ascending order. A mark ends when its version is repaired or no longer kept.
   virtual std::vector<BlockVersion> get_damaged_versions() const = 0;

@@ -39,6 +39,9 @@ class LogReplica final : public Replica {
   uint64_t estimate_retained_bytes() const override {
     return state_.get_retained_block_count() * kBlockBytes;
   }
+  bool exceeds_allowance(const StoreUsage& usage) override {
+    return state_.exceeds_allowance(usage);
+  }
   std::vector<BlockVersion> get_damaged_versions() const override {
     return state_.get_damage().get_versions();
   }

@@ -294,9 +294,29 @@ void ReplicaState::prepare_mutation() {
   is_modified_ = true;
 }
 
+bool ReplicaState::exceeds_allowance(const StoreUsage& usage) {
+  if (!usage.is_nearly_full()) {
+    set_allowance(0);
+    return false;
+  }
+  // An overwrite needs a new segment too.
+  if (usage.is_file_system_full || usage.append_window_bytes == 0) return true;
+  const uint64_t live_bytes = map_.estimate_live_blocks() * kBlockBytes;
+  if (allowance_bytes_ == 0) set_allowance(live_bytes + (usage.append_window_bytes / 2));
+  return live_bytes >= allowance_bytes_;
+}
+
+void ReplicaState::set_allowance(uint64_t allowance_bytes) {
+  if (allowance_bytes == allowance_bytes_) return;
+  prepare_mutation();
+  allowance_bytes_ = allowance_bytes;
+}
+
 size_t ReplicaState::freeze_if_due() {
   if (checkpoint_count_ == context_.checkpoint_count) return 0;
   checkpoint_count_ = context_.checkpoint_count;
+  // Nothing else ends the allowance of a replica without an owner.
+  if (!context_.segments.is_nearly_full()) is_modified_ |= std::exchange(allowance_bytes_, 0) != 0;
   if (!std::exchange(is_modified_, false)) return 0;
   context_.frozen_replicas.push_back(
       {.key = key_,
@@ -367,6 +387,7 @@ proto::ReplicaCheckpoint ReplicaState::encode() const {
   message.set_is_deleted(is_deleted_);
   if (sweep_.is_pending()) message.set_sweep_limit(sweep_.get_limit().value());
   message.set_label(label_);
+  message.set_allowance_bytes(allowance_bytes_);
   for (const auto& [key, record] : tail_) {
     proto::ReplicaCheckpoint::TailRecord& encoded = *message.add_tail();
     encoded.set_header(&record.header, sizeof(record.header));
@@ -395,6 +416,7 @@ bool ReplicaState::decode(const proto::ReplicaCheckpoint& message) {
   context_.retained_block_count += get_retained_block_count();
   update_unswept_keys();
   label_ = message.label();
+  allowance_bytes_ = message.allowance_bytes();
   for (const proto::ReplicaCheckpoint::TailRecord& record : message.tail()) {
     Bytes header_bytes = view_text(record.header());
     const auto header = consume_struct<RecordHeader>(header_bytes);

@@ -82,6 +82,8 @@ class ReplicaState {
   // Drops a few of the chunks that a trim or the deletion has left. Returns the work. This is not
   // logged: no coverage refers to such a chunk, so it does no harm if a crash restores it.
   uint64_t sweep_chunks();
+  // See Replica. The allowance is not logged, but the next checkpoint stores it.
+  bool exceeds_allowance(const StoreUsage& usage);
   bool is_over_budget() const { return context_.budget.is_exhausted(account_); }
 
   // Adds this replica to the context's frozen ones, once per checkpoint and if it has changed.
@@ -119,6 +121,7 @@ class ReplicaState {
 
   // Precedes every change.
   void prepare_mutation();
+  void set_allowance(uint64_t allowance_bytes);
   proto::ReplicaCheckpoint encode() const;
   bool is_valid_range(BlockIndex first_block, uint64_t block_count, uint64_t max_count) const;
   bool is_valid_append(const RecordHeader& header, size_t checksum_count) const;
@@ -154,7 +157,8 @@ class ReplicaState {
   bool is_promoted_ = false;
   bool is_deleted_ = false;
   bool is_modified_ = false;
-  uint64_t checkpoint_count_;  // The context's, when this replica was last frozen.
+  uint64_t checkpoint_count_;     // The context's, when this replica was last frozen.
+  uint64_t allowance_bytes_ = 0;  // Zero until it is needed.
   DeltaBudget::Account account_;
   ChunkSweep sweep_;
   std::string label_;
