@@ -16,8 +16,9 @@
 | Always count in the command | Every rollback would list twice, and need connections to the hosts. |
 | Count on the owner | It needs a new request to hosts, and an owner for a detached clone. |
 
-## Open
+## Later
 
-- The space is not reserved, so concurrent flattens or a growing guest can still fill a store.
-- A clone with more than four ancestors starts its flatten unchecked.
-- A rollback that only replaces blocks is refused if the stores are full and [stay so](G160-G161-remaining-refusals-of-a-rollback.md).
+Operations [reserve their space](../space-admission.md), a deep clone flattens itself only if that fits, and a rollback's owner counts its blocks.
+The tests are `test_running_flatten_keeps_its_space_from_other_work` and `test_deep_clone_starts_no_flatten_that_does_not_fit`.
+
+**Open:** in an overcommitted cluster, a growing guest can take the space of a running flatten, which cannot be cancelled.

@@ -12,11 +12,14 @@ Independent model testers **found** G104 and G149. The project's documents admit
 A salvage knows only its 4 MiB chunks beforehand, and a chain of exports its 64 KiB clusters. Those bounds can be 1,024 and 16 times the data, and the exact size costs a pass over
 the source. So the creation asks with the bound, and counts only if that is refused.
 
-Hosts do not report which part of a copy its snapshots share, so the placement service counts all of it as kept. A refused restore therefore lists the blocks written since the
-last snapshot, which it will free, and asks again.
+Hosts do not report which part of a copy its snapshots share, so the placement service first counts all of it as kept. If that is refused, the owner counts the blocks written since the
+last snapshot, which a restore frees. At first the command listed them, which a hypervisor's certificate may not do.
 
-**Open:** a hypervisor's certificate may not list them. A repeated incremental receive also counts the blocks that its rollback has rewritten, because the stream's blocks are not known beforehand.
-The expected failures are `test_hypervisor_restore_needs_no_space_for_the_content_that_it_discards` and `test_killed_incremental_that_fits_once_can_be_repeated`.
+A repeated incremental receive overwrites the blocks that its killed predecessor and the rollback have written. The stream's blocks are not known beforehand, so the record names the stream
+that has written since the last snapshot. Another stream still needs space beside them.
+
+Its test showed in 2 of 8 runs that an admitted receive could fail after its copy, because `snapshot create` refuses a nearly full store. A receive's snapshot is now exempt.
 
 **Tests:** `test_incremental_that_fits_only_without_its_base_is_refused`, `test_salvage_to_a_volume_is_refused_only_if_its_data_does_not_fit`,
+`test_hypervisor_restore_needs_no_space_for_the_content_that_it_discards`, `test_killed_incremental_that_fits_once_can_be_repeated`,
 `test_restore_needs_no_space_for_the_content_that_it_discards`, `test_command_on_another_machine_fails_before_it_reads_the_export`.

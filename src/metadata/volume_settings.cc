@@ -79,6 +79,9 @@ absl::Status apply_update(proto::VolumeRecord& record, const proto::VolumeUpdate
   if (update.starts_flatten() && !get_ancestors(record).empty())
     record.mutable_lineage()->set_is_flattening(true);
   if (update.has_iops() || update.has_bytes_per_second()) *record.mutable_limits() = limits;
+  if (update.has_stream_id()) record.set_stream_id(update.stream_id());
+  if (update.has_reserved_copy_bytes())
+    record.set_reserved_copy_bytes(update.reserved_copy_bytes());
   if (starts_restore || update.finishes_import()) {
     record.set_is_importing(!update.finishes_import());
     record.set_rollback_snapshot_id(update.finishes_import() ? 0 : update.rollback_snapshot_id());

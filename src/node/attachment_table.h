@@ -10,6 +10,7 @@
 #include "node/snapshot_exports.h"
 #include "node/throttled_device.h"
 #include "replication/attachment/attachment.h"
+#include "replication/snapshot/change_counter.h"
 #include "replication/snapshot/rollback.h"
 
 namespace remora {
@@ -65,8 +66,11 @@ class AttachmentTable {
   DomainWriteGate* find_write_gate(AttachmentId id) const {
     return entries_.contains(id) ? entries_.at(id).write_gate.get() : nullptr;
   }
-  // Null until the caller starts one. It ends with the attachment.
+  // These two are null until the caller starts one. It ends with the attachment.
   std::unique_ptr<Rollback>& get_rollback(AttachmentId id) { return entries_.at(id).rollback; }
+  std::unique_ptr<ChangeCounter>& get_change_counter(AttachmentId id) {
+    return entries_.at(id).change_counter;
+  }
   const SnapshotExports& get_snapshot_exports() const { return snapshot_exports_; }
   // Empty for an internal attachment.
   ExportAddresses get_addresses(AttachmentId id) const;
@@ -91,6 +95,7 @@ class AttachmentTable {
     std::unique_ptr<MeteredDevice> meter;
     std::unique_ptr<Export> guest_export;
     std::unique_ptr<Rollback> rollback;
+    std::unique_ptr<ChangeCounter> change_counter;
     Revision settings_revision = 0;
     bool has_placeholder_name = false;  // And serial: it was opened without a record.
     bool was_unused = false;            // At the previous sweep.

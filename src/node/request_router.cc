@@ -77,7 +77,7 @@ void RequestRouter::add_volume_handlers(rpc::Server& server) {
               rpc::kHostUpdateVolume, rpc::kChangeMembers, rpc::kCountConnections,
               rpc::kPrepareHandover, rpc::kRelease, rpc::kForwardRead, rpc::kCheckServing,
               rpc::kReadTap, rpc::kInspectDomain, rpc::kConfirmMembers, rpc::kCutStreams,
-              rpc::kUpdateSnapshotExport, rpc::kHostRollBack);
+              rpc::kUpdateSnapshotExport, rpc::kHostRollBack, rpc::kCountChanges);
 }
 
 Network::AcceptCallback RequestRouter::find_destination(const rpc::Route& route) {

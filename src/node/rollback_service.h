@@ -5,7 +5,7 @@
 
 namespace remora {
 
-// Serves rpc::kHostRollBack.
+// Serves rpc::kHostRollBack and rpc::kCountChanges.
 void add_rollback_handler(HostContext& host, AttachmentTable& attachments, rpc::Server& server);
 
 }  // namespace remora

@@ -36,6 +36,8 @@ class HostMigrationRequest;
 class HostReadiness;
 class HostReport;
 class HostReportRequest;
+class ChangeCounts;
+class CountChangesRequest;
 class HostRollbackRequest;
 class HostSnapshotRequest;
 class HostUpdateRequest;
@@ -227,6 +229,7 @@ inline constexpr Method<proto::CutStepRequest, proto::StreamCut> kRunCutStep{{18
 inline constexpr Method<proto::CutStreamsRequest, proto::CutStreamsResponse> kCutStreams{{182, "cut streams", kAdministrators}};
 inline constexpr Method<proto::HostSnapshotRequest, proto::AttachmentInfo> kUpdateSnapshotExport{{183, "update snapshot export", kAdministrators}};
 inline constexpr Method<proto::HostRollbackRequest, proto::RollbackProgress> kHostRollBack{{184, "roll back", kAdministrators}};
+inline constexpr Method<proto::CountChangesRequest, proto::ChangeCounts> kCountChanges{{191, "count changes", kAdministrators}};
 inline constexpr Method<proto::CreateSnapshotsRequest, proto::SnapshotList> kCreateSnapshots{add_deadline({185, "snapshot create", kHypervisors})};
 inline constexpr Method<proto::ListSnapshotsRequest, proto::SnapshotList> kListSnapshots{{186, "snapshot list", kReaders}};
 inline constexpr Method<proto::SnapshotRequest, proto::Empty> kDeleteSnapshot{add_deadline({187, "snapshot delete", kVolumeManagers})};

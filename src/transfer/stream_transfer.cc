@@ -116,7 +116,8 @@ class Receiver {
     };
     absl::Status status =
         modify_content(client_, target_, volume, header_.size_bytes, check_volume,
-                       /*zeroes_volume=*/false, std::bind_front(&Receiver::write_snapshot, this));
+                       /*zeroes_volume=*/false, std::bind_front(&Receiver::write_snapshot, this),
+                       /*stream_id=*/header_.content_id ^ header_.base_content_id);
     if (needs_rollback_ && !is_interrupted() && roll_back_import(client_, base_name).ok()) {
       print_diagnostic(fmt::format("remora: volume {} has the content of snapshot {} again",
                                    target_.name, base.name()));

@@ -5,7 +5,6 @@
 #include "metadata/snapshots.h"
 #include "os/interrupt.h"
 #include "os/progress_bar.h"
-#include "transfer/volume_growth.h"
 #include "transfer/volume_transfer.h"
 
 namespace remora {
@@ -47,12 +46,6 @@ absl::StatusOr<uint64_t> run_rollback(PlacementClient& client, const proto::Snap
   ProgressBar bar("Rolling back");
   while (true) {
     const auto progress = client.call_idempotent(rpc::kRollBackVolume, request);
-    if (absl::IsResourceExhausted(progress.status()) && !request.has_data_bytes()) {
-      REMORA_ASSIGN_OR_RETURN(const RollbackBytes bytes, count_rollback_bytes(client, snapshot));
-      request.set_data_bytes(bytes.data_bytes);
-      request.set_freed_bytes(bytes.freed_bytes);
-      continue;
-    }
     REMORA_RETURN_IF_ERROR(progress.status());
     if (progress->is_finished()) return progress->rewritten_bytes();
     request.set_is_repeated(true);

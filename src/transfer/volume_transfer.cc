@@ -16,7 +16,6 @@
 #include "os/partial_file.h"
 #include "proto/host_control.pb.h"
 #include "proto/volumes.pb.h"
-#include "transfer/volume_growth.h"
 
 namespace remora {
 namespace {
@@ -96,19 +95,6 @@ absl::Status ensure_target_is_empty(PlacementClient& client, const proto::Volume
   }
   return volume.epoch() == created.epoch() + 1 ? absl::OkStatus()
                                                : zero_volume(uri, created.name());
-}
-
-// The placement service counts all data of a volume with snapshots as kept. A caller that may not
-// list the blocks gets that refusal.
-absl::Status start_restore(PlacementClient& client, proto::VolumeUpdate update,
-                           bool zeroes_volume) {
-  absl::Status status = client.call_idempotent(rpc::kStartRestore, update).status();
-  if (!absl::IsResourceExhausted(status) || !zeroes_volume) return status;
-  const uint64_t freed_bytes = count_unshared_bytes(client, update.name()).value_or(0);
-  if (freed_bytes == 0) return status;
-  update.set_data_bytes(update.data_bytes() - std::min(update.data_bytes(), freed_bytes));
-  const absl::Status exact_status = client.call_idempotent(rpc::kStartRestore, update).status();
-  return absl::IsResourceExhausted(exact_status) ? status : exact_status;
 }
 
 absl::Status discard_volume(PlacementClient& client, const std::string& name,
@@ -222,25 +208,27 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
 absl::Status modify_content(PlacementClient& client, const ImageArguments& arguments,
                             const proto::VolumeStatus& volume, uint64_t size_bytes,
                             absl::FunctionRef<absl::StatusOr<uint64_t>()> verify_source,
-                            bool zeroes_volume, ContentWriter write_volume) {
+                            bool zeroes_volume, ContentWriter write_volume, uint64_t stream_id) {
   REMORA_RETURN_IF_ERROR(check_detach_quorum(client, volume));
   defer_termination_signals();
   const Transfer transfer = make_transfer(volume);
   bool is_modified = false;
-  absl::Status status =
-      fill_volume(client, arguments, transfer,
-                  [&](const std::string& uri, uint64_t transfer_id) -> absl::Status {
-                    REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, verify_source());
-                    proto::VolumeUpdate update;
-                    update.set_data_bytes(data_bytes);
-                    update.set_name(arguments.name);
-                    update.set_restore_transfer_id(transfer.id);
-                    if (size_bytes > volume.size_bytes()) update.set_size_bytes(size_bytes);
-                    REMORA_RETURN_IF_ERROR(start_restore(client, update, zeroes_volume));
-                    is_modified = true;
-                    if (zeroes_volume) REMORA_RETURN_IF_ERROR(zero_volume(uri, arguments.name));
-                    return write_volume(uri, transfer_id);
-                  });
+  absl::Status status = fill_volume(
+      client, arguments, transfer,
+      [&](const std::string& uri, uint64_t transfer_id) -> absl::Status {
+        REMORA_ASSIGN_OR_RETURN(const uint64_t data_bytes, verify_source());
+        proto::VolumeUpdate update;
+        update.set_data_bytes(data_bytes);
+        update.set_name(arguments.name);
+        update.set_restore_transfer_id(transfer.id);
+        if (size_bytes > volume.size_bytes()) update.set_size_bytes(size_bytes);
+        update.set_discards_content(zeroes_volume);
+        update.set_stream_id(stream_id);
+        REMORA_RETURN_IF_ERROR(client.call_idempotent(rpc::kStartRestore, update).status());
+        is_modified = true;
+        if (zeroes_volume) REMORA_RETURN_IF_ERROR(zero_volume(uri, arguments.name));
+        return write_volume(uri, transfer_id);
+      });
   if (status.ok()) return finish_transfer(client, arguments.name, transfer);
   abort_transfer(client, arguments.name, transfer);
   if (is_modified) {

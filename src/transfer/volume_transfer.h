@@ -39,11 +39,11 @@ absl::Status import_content(PlacementClient& client, const ImageArguments& argum
 // `write_volume` leaves it importing. `verify_source` runs while it is attached but unchanged, so
 // that no later command or guest can write to it without invalidating this transfer. It returns the
 // bytes of data, or zero if they are unknown. With `zeroes_volume`, all earlier content is
-// discarded.
+// discarded. `stream_id` identifies the set of blocks that an incremental stream writes.
 absl::Status modify_content(PlacementClient& client, const ImageArguments& arguments,
                             const proto::VolumeStatus& volume, uint64_t size_bytes,
                             absl::FunctionRef<absl::StatusOr<uint64_t>()> verify_source,
-                            bool zeroes_volume, ContentWriter write_volume);
+                            bool zeroes_volume, ContentWriter write_volume, uint64_t stream_id = 0);
 absl::StatusOr<proto::VolumeStatus> get_volume_status(PlacementClient& client,
                                                       const std::string& name);
 

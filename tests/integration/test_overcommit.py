@@ -4,7 +4,6 @@ import json
 import random
 import re
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 
@@ -15,7 +14,6 @@ from tests.integration.test_space import write_until_stalled
 from tests.support.cluster import KIB, MIB, Cluster, CommandError
 from tests.support.guest import (BLOCK_BYTES, Guest, create_filled_guest, is_command_complete,
                                  run_tool)
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -170,8 +168,32 @@ def test_deep_clone_starts_no_flatten_that_does_not_fit(cluster):
         cluster.run(f"volume clone {parent}@s clone{depth}")
         parent = f"clone{depth}"
         cluster.run(f"snapshot create {parent}@s")
-    with expect_bug("G103"), suppress(CommandError):
-        assert not cluster.run(f"volume clone {parent}@s deep")["is_flattening"]
+    assert not cluster.run(f"volume clone {parent}@s deep")["is_flattening"]
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_running_flatten_keeps_its_space_from_other_work(cluster, tmp_path):
+    """A store holds the image and one flattened clone."""
+    guest = create_filled_guest(cluster, 80 * MIB)
+    cluster.run("snapshot create db@s")
+    (tmp_path / "db.raw").write_bytes(guest.expected)
+    wait_for_live_bytes(cluster, 80 * MIB)
+    for name in ("first", "second"):
+        cluster.run(f"volume clone db@s {name}")
+    cluster.run("copies pause")
+    with start_command(cluster, "volume flatten first") as process:
+        try:
+            wait_until(lambda: cluster.run("volume show first")["is_flattening"])
+        finally:
+            process.kill()
+    assert_exhausted(cluster, "volume flatten second", "have reserved up to")
+    cluster.restart("placement")
+    wait_for_live_bytes(cluster, 80 * MIB)
+    assert_exhausted(cluster, f"volume import third {tmp_path}/db.raw --host host0",
+                     "have reserved up to")
+    cluster.run("volume delete first")
+    cluster.run("copies resume")
+    cluster.run("volume flatten second")
 
 
 @pytest.mark.cluster(nodes=3, capacity="256MiB")
@@ -206,19 +228,26 @@ def test_rollback_and_flatten_need_no_domain_that_has_no_store(cluster):
 
 @pytest.mark.cluster(nodes=3, capacity="256MiB")
 def test_hypervisor_restore_needs_no_space_for_the_content_that_it_discards(cluster, tmp_path):
-    export_volume_of_half_a_store(cluster, tmp_path / "db.qcow2")
+    guest = export_volume_of_half_a_store(cluster, tmp_path / "db.qcow2")
     hypervisor = Cluster(cluster.directory / "clients" / "hypervisor")
-    with expect_bug("G104", CommandError):
-        hypervisor.run(f"volume restore db {tmp_path}/db.qcow2 --host host0 --overwrite")
+    hypervisor.run(f"volume restore db {tmp_path}/db.qcow2 --host host0 --overwrite")
+    guest.connect(guest.volume.attach("host0"))
+    guest.check_content()
 
 
 @pytest.mark.cluster(nodes=3, capacity="256MiB")
 def test_rollback_that_only_replaces_blocks_runs_beside_a_volume_that_fills_the_stores(cluster):
     guest = create_filled_guest(cluster, MIB)
     cluster.run("snapshot create db@s")
+    content = guest.expected.copy()
     guest.write()
     guest.volume.run("detach")
     write_until_stalled(Guest(Volume(cluster, "other", 256 * MIB)))
     wait_for_live_bytes(cluster, 205 * MIB)
-    with expect_bug("G160", CommandError):
-        cluster.run("volume rollback db@s")
+    assert cluster.run("volume rollback db@s")["rewritten_bytes"] == BLOCK_BYTES
+    guest.connect(guest.volume.attach("host0"))
+    guest.expected = content
+    guest.check_content()
+    guest.trim(0, BLOCK_BYTES)
+    guest.volume.run("detach")
+    assert_exhausted(cluster, "volume rollback db@s", "the rollback adds up to 1 MiB")

@@ -20,7 +20,6 @@ from tests.integration.test_overcommit import wait_for_live_bytes
 from tests.integration.test_snapshots import check_snapshots, create_history
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError, run_cluster
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -535,6 +534,10 @@ def test_killed_incremental_that_fits_once_can_be_repeated(cluster):
         stream = send_snapshot(other, "db@s1 --since s0")
     kill_receive_before_end_frame(cluster, stream, min_live_bytes=170 * MIB)
     assert cluster.run("volume rollback copy@s0")["rewritten_bytes"] == 85 * MIB
-    wait_for_live_bytes(cluster, 170 * MIB)
-    with expect_bug("G104", CommandError):
-        receive_snapshot(cluster, stream)
+    # Overwritten blocks count until a checkpoint. A new leader has no report from before them.
+    cluster.restart("placement")
+    wait_until(lambda: {host["live_bytes"] for host in cluster.run("host list")["hosts"]},
+               lambda sizes: sizes == {170 * MIB}, "the checkpoints")
+    receive_snapshot(cluster, stream)
+    guest.connect(cluster.run("volume attach copy --host host0")["nbd_uri"])
+    guest.check_content()

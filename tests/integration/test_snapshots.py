@@ -14,7 +14,6 @@ from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB, CommandError
 from tests.support.disk_faults import corrupt_stored_data
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest
-from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -301,9 +300,11 @@ def test_rollback_skips_what_an_earlier_one_to_another_snapshot_has_restored(clu
     cluster.run("snapshot create db@s0")
     guest.write()
     cluster.run("snapshot create db@s1")
+    content = guest.expected.copy()
     guest.fill()
     guest.volume.run("detach")
     cluster.run("volume rollback db@s0")
-    rewritten_bytes = cluster.run("volume rollback db@s1")["rewritten_bytes"]
-    with expect_bug("P35"):
-        assert rewritten_bytes == BLOCK_BYTES
+    assert cluster.run("volume rollback db@s1")["rewritten_bytes"] == BLOCK_BYTES
+    guest.connect(guest.volume.attach("host0"))
+    guest.expected = content
+    guest.check_content()

@@ -3,8 +3,8 @@
 import pytest
 
 from tests.integration.test_overcommit import create_snapshot_of_half_a_store
-from tests.support.cluster import Cluster, CommandError
-from tests.support.known_bugs import expect_bug
+from tests.support.cluster import Cluster
+from tests.support.guest import BLOCK_BYTES
 from tests.support.previous_release import get_previous_program
 
 
@@ -14,5 +14,4 @@ def test_previous_command_rolls_back_a_volume_of_half_a_store(cluster):
     guest = create_snapshot_of_half_a_store(cluster)
     guest.write()
     guest.volume.run("detach")
-    with expect_bug("G161", CommandError):
-        previous.run("volume rollback db@s")
+    assert previous.run("volume rollback db@s")["rewritten_bytes"] == BLOCK_BYTES

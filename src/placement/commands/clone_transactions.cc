@@ -7,6 +7,7 @@
 #include "metadata/snapshots.h"
 #include "metadata/volume_settings.h"
 #include "placement/commands/change_confirmation.h"
+#include "placement/commands/space_admission.h"
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
@@ -58,6 +59,7 @@ class CloneCreation : public std::enable_shared_from_this<CloneCreation> {
     if (!hold_.ok()) return done_(hold_.status());
     parent_ = parent;
     clone_ = *clone;
+    flatten_hold_ = admit_initial_flatten(context_, clone_);
     confirm_change(context_, lifetime_, parent, ChangeKind::kSnapshotsBase,
                    [self = shared_from_this()](const absl::Status& status) {
                      status.ok() ? self->find_siblings() : self->done_(status);
@@ -131,6 +133,7 @@ class CloneCreation : public std::enable_shared_from_this<CloneCreation> {
   const CommandDeadline deadline_;
   VolumeCallback done_;
   absl::StatusOr<OvercommitLimit::Hold> hold_;
+  GrowthAccount::Hold flatten_hold_;
   VersionedVolume parent_;
   proto::VolumeRecord clone_;
 };

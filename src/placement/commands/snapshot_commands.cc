@@ -3,14 +3,15 @@
 #include "base/status_macros.h"
 #include "metadata/snapshots.h"
 #include "metadata/unproven_records.h"
+#include "metadata/volume_settings.h"
 #include "placement/commands/change_confirmation.h"
 #include "placement/commands/clone_transactions.h"
 #include "placement/commands/member_refresher.h"
 #include "placement/commands/ownership_table.h"
 #include "placement/commands/snapshot_creation.h"
+#include "placement/commands/space_admission.h"
 #include "placement/commands/volume_inspection.h"
 #include "placement/commands/volume_update.h"
-#include "placement/planning/initial_members.h"
 #include "placement/state/continuation.h"
 
 namespace remora::placement {
@@ -275,23 +276,26 @@ void SnapshotCommands::roll_back_volume(const proto::SnapshotRequest& request,
     update.set_volume_id(record.id());
     update.set_restore_transfer_id(request.transfer_id());
     update.set_rollback_snapshot_id(snapshot->id());
-    if (request.has_data_bytes()) {
-      if (!record.is_importing()) {
-        const absl::Status status = check_growth_fits(context_.hosts, record, "the rollback",
-                                                      request.data_bytes(), request.freed_bytes());
-        if (!status.ok()) return done(status);
-      }
-      update.set_data_bytes(0);
-    }
-    // Space is scarce if the bound was refused, and is not checked for an importing volume.
-    const bool discards_first = request.has_data_bytes() || record.is_importing();
-    auto poll = [=, this, host = record.attachment().host()](const proto::VolumeSummary&,
-                                                             ProgressCallback done) {
-      poll_rollback(update, host, discards_first, limits, std::move(done));
-    };
+    const std::string host = record.attachment().host();
+    // A host that has lost the rollback does not know how much space is left.
     if (request.is_repeated() && record.rollback_snapshot_id() == snapshot->id())
-      return poll({}, std::move(done));
-    update_volume(context_, lifetime_, update, limits, on_success(std::move(done), poll));
+      return poll_rollback(update, host, /*discards_first=*/true, limits, std::move(done));
+    proto::VolumeRecord next = record;
+    if (absl::Status status = metadata::apply_update(next, update); !status.ok())
+      return done(status);
+    auto begin = [=, this](const SpaceAdmission& admission, ProgressCallback done) {
+      if (admission.is_pending) {
+        proto::RollbackProgress progress;
+        progress.set_size_bytes(next.size_bytes());
+        return done(progress);
+      }
+      auto poll = [=, this](const proto::VolumeSummary&, ProgressCallback done) {
+        poll_rollback(update, host, admission.is_space_scarce, limits, std::move(done));
+      };
+      update_volume(context_, lifetime_, admission.update, limits,
+                    on_success(std::move(done), poll));
+    };
+    admit_update(context_, record, update, on_success(std::move(done), begin));
   };
   if (request.transfer_id() == 0) return done(absl::InvalidArgumentError("transfer_id is zero"));
   read_permitted_volume(context_, request.name(), limits, on_success(std::move(done), start));

@@ -112,7 +112,8 @@ class SnapshotCreation : public std::enable_shared_from_this<SnapshotCreation> {
       return absl::FailedPreconditionError(fmt::format(
           "an import, restore or rollback of volume '{}' has not finished", record.name()));
     }
-    return check_space(context_, record);
+    // A receive has its own admission, and must not be refused after its copy.
+    return part.name.transfer_id() != 0 ? absl::OkStatus() : check_space(context_, record);
   }
 
   void prove_records() {

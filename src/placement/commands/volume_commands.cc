@@ -67,6 +67,7 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   if (request.has_limits()) *record.mutable_limits() = request.limits();
   *record.mutable_labels() = *metadata::change_labels({}, request.labels(), {});
   record.set_is_importing(request.is_importing());
+  record.set_reserved_copy_bytes(request.data_bytes());
   record.set_spreads_over_zones(request.spreads_over_zones());
   for (const Addition& addition : members) {
     *record.add_members() = make_member(addition, ReplicaId(context.draw_id()));

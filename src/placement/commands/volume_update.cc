@@ -3,14 +3,13 @@
 #include <memory>
 
 #include "base/status_macros.h"
-#include "metadata/clones.h"
 #include "metadata/snapshots.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
 #include "placement/commands/attachment_commands.h"
 #include "placement/commands/change_confirmation.h"
+#include "placement/commands/space_admission.h"
 #include "placement/commands/volume_listing.h"
-#include "placement/planning/initial_members.h"
 #include "rpc/unknown_outcome.h"
 
 namespace remora::placement {
@@ -54,8 +53,8 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
     if (status.ok()) status = metadata::apply_update(next, update_);
     if (status.ok() && next.size_bytes() > volume.record.size_bytes())
       status = reserve_growth(next);
-    if (status.ok() && attempt_count_ == 0) status = check_space(volume.record, next);
     if (!status.ok()) return done_(status);
+    if (!is_admitted_) return admit_space(volume);
     // The owner may not have learned the outcome of an earlier command's swap yet.
     const bool needs_owner =
         !has_owner_confirmed_ && get_ownership_state(next) == OwnershipState::kGuestOwner;
@@ -87,29 +86,19 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
         });
   }
 
-  // A refusal would not undo a rollback or flatten that has begun.
-  absl::Status check_space(const proto::VolumeRecord& current,
-                           const proto::VolumeRecord& next) const {
-    const bool starts_rollback = next.rollback_snapshot_id() != 0 && !current.is_importing();
-    const bool starts_flatten = next.lineage().is_flattening() != current.lineage().is_flattening();
-    if (starts_rollback || starts_flatten) {
-      return check_growth_fits(
-          context_.hosts, next, starts_flatten ? "the flatten" : "the rollback",
-          update_.has_data_bytes() ? update_.data_bytes()
-                                   : compute_source_bytes(next, starts_rollback));
-    }
-    if (update_.rollback_snapshot_id() != 0 || update_.starts_flatten()) return absl::OkStatus();
-    return check_restore_fits(context_.hosts, next, update_.data_bytes());
-  }
-
-  // Returns the size of one copy of each ancestor, and with `includes_own_copy` of the volume.
-  uint64_t compute_source_bytes(const proto::VolumeRecord& record, bool includes_own_copy) const {
-    uint64_t bytes = includes_own_copy ? get_copy_bytes(context_.hosts, record) : 0;
-    for (const proto::Ancestor& ancestor : metadata::get_required_ancestors(record)) {
-      if (const auto* volume = context_.catalog.find_volume(VolumeId(ancestor.volume_id())))
-        bytes += get_copy_bytes(context_.hosts, volume->record);
-    }
-    return bytes;
+  void admit_space(const VersionedVolume& volume) {
+    admit_update(context_, volume.record, update_,
+                 [self = shared_from_this(), volume](absl::StatusOr<SpaceAdmission> admission) {
+                   if (!admission.ok()) return self->done_(admission.status());
+                   if (admission->is_pending) {
+                     const absl::Status status = self->limits_.deadline.check();
+                     return status.ok() ? self->read_record() : self->done_(status);
+                   }
+                   self->update_ = std::move(admission->update);
+                   self->space_hold_ = std::move(admission->hold);
+                   self->is_admitted_ = true;
+                   self->handle_record(volume);
+                 });
   }
 
   // A snapshot since the last attempt makes the same size need more.
@@ -138,7 +127,12 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   }
 
   void handle_attempt(const absl::Status& status) {
-    if (status.ok()) needs_new_limits_version_ = false;
+    if (status.ok()) {
+      needs_new_limits_version_ = false;
+      // An owner of version 0.5.0 ignores these two.
+      update_.clear_stream_id();
+      update_.clear_reserved_copy_bytes();
+    }
     last_failure_ = status.ok() ? make_conflict_error() : status;
     read_record();
   }
@@ -155,6 +149,9 @@ class VolumeUpdater : public std::enable_shared_from_this<VolumeUpdater> {
   bool has_owner_confirmed_ = false;
   int attempt_count_ = 0;
   absl::Status last_failure_;
+  // The command of a rollback has admitted it.
+  bool is_admitted_ = update_.rollback_snapshot_id() != 0;
+  GrowthAccount::Hold space_hold_;
   OvercommitLimit::Hold hold_;
   uint64_t reserved_bytes_ = 0;  // Of the largest record that the limit has admitted.
 };

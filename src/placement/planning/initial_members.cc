@@ -21,6 +21,30 @@ absl::Status make_third_copy_error(uint64_t data_bytes) {
   return make_space_error(data_bytes, "no store in a third domain");
 }
 
+absl::Status mention_growths(const HostTable& hosts, const proto::VolumeRecord& record,
+                             const absl::Status& error) {
+  uint64_t max_bytes = 0;
+  for (const auto& [store, bytes] :
+       hosts.get_growths().compute_pending_bytes(hosts, VolumeId(record.id())))
+    max_bytes = std::max(max_bytes, bytes);
+  if (max_bytes == 0) return error;
+  return {error.code(),
+          fmt::format(
+              "{}; running flattens, imports and rollbacks have reserved up to {} MiB of a store",
+              std::string(error.message()), divide_rounding_up(max_bytes, kMiB))};
+}
+
+// Returns the least loaded store of `host` that admits a new copy of `data_bytes`, or null.
+const StoreView* choose_copy_store(const HostView& host, uint64_t data_bytes,
+                                   GrowthAccount::StoreBytes& pending_bytes) {
+  std::vector<StoreId> excluded_stores;
+  for (const StoreView& store : host.stores) {
+    if (!host.admits_bytes(store, data_bytes + pending_bytes[store.id], kMaxFillPercent))
+      excluded_stores.push_back(store.id);
+  }
+  return host.choose_store(data_bytes, kMaxFillPercent, excluded_stores);
+}
+
 // A spare normally holds no data, so its weight only breaks ties. Otherwise hosts with few spares
 // would receive more copies than the others, and fill first.
 const HostView* find_copy_host(const HostTable& hosts, const DomainSet& excluded_domains,
@@ -36,11 +60,16 @@ bool do_copies_fit(const HostTable& hosts, const proto::VolumeRecord& record, ui
   DomainSet working_domains;
   DomainSet domains;
   int host_count = 0;
+  const VolumeId volume(record.id());
+  auto pending_bytes = hosts.get_growths().compute_pending_bytes(hosts, volume);
   for (const auto& [name, host] : hosts.get_hosts()) {
     for (const StoreView& store : host.stores) {
       if (store.is_failed) continue;
       working_domains.insert(host.domain);
-      uint64_t other_bytes = store.live_bytes;
+      uint64_t other_bytes = host.get_bytes_after_copies(store) + pending_bytes[store.id];
+      const auto own_copy = host.reservations.find(volume);
+      if (own_copy != host.reservations.end() && own_copy->second.store == store.id)
+        other_bytes -= host.get_unfilled_bytes(own_copy->second);
       for (const proto::Member& member : record.members()) {
         if (StoreId(member.store_id()) != store.id) continue;
         other_bytes -=
@@ -67,8 +96,14 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
                                                      first_host->name,
                                                      first_host->describe_ineligibility()));
   }
-  if (first_host != nullptr && first_host->choose_store(data_bytes, kMaxFillPercent) == nullptr)
-    return make_space_error(data_bytes, fmt::format("no store of host '{}'", first_host->name));
+  GrowthAccount::StoreBytes pending_bytes;
+  if (data_bytes != 0) pending_bytes = hosts.get_growths().compute_pending_bytes(hosts);
+  if (first_host != nullptr &&
+      choose_copy_store(*first_host, data_bytes, pending_bytes) == nullptr) {
+    return mention_growths(
+        hosts, {},
+        make_space_error(data_bytes, fmt::format("no store of host '{}'", first_host->name)));
+  }
   std::vector<Addition> members;
   HostList member_hosts;
   DomainUsage domains;
@@ -77,7 +112,8 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
       if (index == 0 && first_host != nullptr) return first_host;
       const auto accepts_copy = [&](const HostView& candidate) {
         return is_in_zone(candidate) &&
-               (data_bytes == 0 || candidate.choose_store(data_bytes, kMaxFillPercent) != nullptr);
+               (data_bytes == 0 ||
+                choose_copy_store(candidate, data_bytes, pending_bytes) != nullptr);
       };
       if (index < kCopyCount) return find_copy_host(hosts, domains.used, accepts_copy);
       const auto accepts_spare = [&](const HostView& candidate) {
@@ -93,13 +129,14 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
     if (host == nullptr) break;
     member_hosts.push_back(host);
     domains.add_member(*host);
-    members.push_back({host,
-                       host->choose_store(index < kCopyCount ? data_bytes : 0, kMaxFillPercent)->id,
-                       index < kCopyCount ? proto::ROLE_FULL : proto::ROLE_SPARE});
+    const StoreView* store = index < kCopyCount
+                                 ? choose_copy_store(*host, data_bytes, pending_bytes)
+                                 : host->choose_store(0, kMaxFillPercent);
+    members.push_back({host, store->id, index < kCopyCount ? proto::ROLE_FULL : proto::ROLE_SPARE});
   }
   if (std::ssize(members) < kCopyCount) {
     if (data_bytes != 0 && plan_initial_members(hosts, first_host, spreads_over_zones).ok())
-      return make_third_copy_error(data_bytes);
+      return mention_growths(hosts, {}, make_third_copy_error(data_bytes));
     return absl::FailedPreconditionError(
         fmt::format("a volume needs three hosts in distinct domains that are up, not draining and "
                     "below {}% full; found {}",
@@ -109,28 +146,30 @@ absl::StatusOr<std::vector<Addition>> plan_initial_members(const HostTable& host
 }
 
 absl::Status check_restore_fits(const HostTable& hosts, const proto::VolumeRecord& record,
-                                uint64_t data_bytes) {
-  const uint64_t kept_bytes = record.snapshots().empty() ? 0 : get_copy_bytes(hosts, record);
+                                uint64_t kept_bytes, uint64_t data_bytes) {
   if (data_bytes == 0 || do_copies_fit(hosts, record, kept_bytes + data_bytes))
     return absl::OkStatus();
-  if (kept_bytes == 0) return make_third_copy_error(data_bytes);
-  return make_space_error(
-      data_bytes, fmt::format("beside the {} MiB of volume '{}' and its snapshots no store in a "
-                              "third domain",
-                              divide_rounding_up(kept_bytes, kMiB), record.name()));
+  if (kept_bytes == 0) return mention_growths(hosts, record, make_third_copy_error(data_bytes));
+  return mention_growths(
+      hosts, record,
+      make_space_error(
+          data_bytes,
+          fmt::format("beside the {} MiB of volume '{}' and its snapshots no store in a "
+                      "third domain",
+                      divide_rounding_up(kept_bytes, kMiB), record.name())));
 }
 
 absl::Status check_growth_fits(const HostTable& hosts, const proto::VolumeRecord& record,
-                               const char* operation, uint64_t data_bytes, uint64_t freed_bytes) {
-  const uint64_t copy_bytes = get_copy_bytes(hosts, record);
-  const uint64_t kept_bytes = copy_bytes - std::min(copy_bytes, freed_bytes);
+                               const char* operation, uint64_t kept_bytes, uint64_t data_bytes) {
   if (data_bytes == 0 || do_copies_fit(hosts, record, kept_bytes + data_bytes))
     return absl::OkStatus();
-  return absl::ResourceExhaustedError(fmt::format(
-      "{} adds up to {} MiB to the {} MiB of volume '{}', for which no store in a third domain has "
-      "space; delete volumes or snapshots, or add capacity",
-      operation, divide_rounding_up(data_bytes, kMiB), divide_rounding_up(kept_bytes, kMiB),
-      record.name()));
+  return mention_growths(hosts, record,
+                         absl::ResourceExhaustedError(
+                             fmt::format("{} adds up to {} MiB to the {} MiB of volume '{}', for "
+                                         "which no store in a third domain has "
+                                         "space; delete volumes or snapshots, or add capacity",
+                                         operation, divide_rounding_up(data_bytes, kMiB),
+                                         divide_rounding_up(kept_bytes, kMiB), record.name())));
 }
 
 uint64_t get_copy_bytes(const HostTable& hosts, const proto::VolumeRecord& record) {

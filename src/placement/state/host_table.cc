@@ -24,6 +24,7 @@ void HostTable::update_host(const std::string& name, absl::FunctionRef<void(Host
 }
 
 void HostTable::count_members(const proto::VolumeRecord& record, int sign) {
+  growths_.count_record(record, sign);
   for (const proto::Member& member : record.members()) {
     update_host(member.host(), [&](HostView& host) {
       const StoreId store(member.store_id());

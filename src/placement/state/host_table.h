@@ -11,6 +11,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "placement/state/growth_account.h"
 #include "placement/state/host_view.h"
 #include "proto/copy_limits.pb.h"
 
@@ -31,6 +32,8 @@ class HostTable {
   void update_host(const std::string& name, absl::FunctionRef<void(HostView&)> update);
   // Adds the record's members to their stores' load if `sign` is 1, and subtracts them if it is -1.
   void count_members(const proto::VolumeRecord& record, int sign);
+  GrowthAccount& get_growths() { return growths_; }
+  const GrowthAccount& get_growths() const { return growths_; }
 
   // Returns the least loaded host in service that is outside `excluded_domains` and satisfies
   // `predicate`, or null.
@@ -71,6 +74,7 @@ class HostTable {
 
   std::map<std::string, HostView> hosts_;
   absl::flat_hash_map<std::string, Entry> hosts_by_name_;  // Faster; never iterated.
+  GrowthAccount growths_;
   int spare_count_ = 0;
   int zoned_host_count_ = 0;
   // These four cover the hosts in service.

@@ -7,11 +7,25 @@ namespace remora {
 namespace {
 
 constexpr size_t kMaxRequestCount = 128;
-constexpr Duration kProgressInterval = 250ms;
 
 BlockIndex get_end_block(uint64_t size_bytes) {
   return BlockIndex(divide_rounding_up(size_bytes, kBlockBytes));
 }
+
+// Returns the range of bytes from the first to the last block in which the two differ.
+std::pair<uint64_t, uint64_t> find_difference(Bytes data, Bytes other) {
+  uint64_t begin = data.size();
+  uint64_t end = data.size();
+  for (uint64_t offset = 0; offset < data.size(); offset += kBlockBytes) {
+    const uint64_t size_bytes = std::min(kBlockBytes, data.size() - offset);
+    if (std::memcmp(&data[offset], &other[offset], size_bytes) == 0) continue;
+    begin = std::min(begin, offset);
+    end = offset + size_bytes;
+  }
+  return {begin, end};
+}
+
+}  // namespace
 
 std::unique_ptr<MemberSnapshotReader> open_change_reader(const HostContext& host,
                                                          const proto::VolumeRecord& record,
@@ -19,8 +33,6 @@ std::unique_ptr<MemberSnapshotReader> open_change_reader(const HostContext& host
   snapshot.set_sequence(metadata::get_last_matching_sequence(record, snapshot));
   return open_member_reader(host, record, snapshot);
 }
-
-}  // namespace
 
 Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
                    const proto::Snapshot& snapshot, Sequence commit_point, bool discards_first)
@@ -39,7 +51,7 @@ Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::Vo
 
 void Rollback::await_progress(ResultCallback<proto::RollbackProgress> done) {
   waiter_ = std::move(done);
-  wait_timer_.start(kProgressInterval, [this] { report_progress(); });
+  wait_timer_.start(kRollbackProgressInterval, [this] { report_progress(); });
   advance();
 }
 
@@ -91,9 +103,9 @@ void Rollback::list_changes() {
 // A long range is listed first, because it may be a discard of blocks that had no data.
 void Rollback::start_task(Task task) {
   const BlockIndex begin = task.blocks.begin;
-  if (is_discarding_ || begin >= snapshot_end_block_) return write_range(task.blocks, {});
+  if (begin >= snapshot_end_block_) return write_range(task.blocks, {});
   BlockIndex end = std::min(task.blocks.end, snapshot_end_block_);
-  const bool reads_data = task.has_data || end - begin <= kMaxTransferBlocks;
+  const bool reads_data = !is_discarding_ && (task.has_data || end - begin <= kMaxTransferBlocks);
   if (reads_data)
     end = std::min({end, begin + kMaxTransferBlocks, get_first_block(get_chunk(begin) + 1)});
   if (end < task.blocks.end) tasks_.push_front({{end, task.blocks.end}, task.has_data});
@@ -122,6 +134,7 @@ void Rollback::write_blocks(BlockIndex first_block, const BlockListing& listing,
   BlockSet holes(first_block, listing.end_block);
   holes.remove(data_blocks);
   for (const BlockSet::Interval& blocks : holes.intervals()) write_range(blocks, {});
+  if (is_discarding_) return;
   for (const BlockSet::Interval& blocks : data_blocks.intervals()) {
     if (data.empty()) {
       tasks_.push_back({blocks, /*has_data=*/true});
@@ -140,12 +153,14 @@ void Rollback::write_range(BlockSet::Interval blocks, Bytes data) {
     loop_.defer(lifetime_.guard([=, this] {
       if (error != IoError::kNone) return fail(blocks.begin, error);
       --request_count_;
-      rewritten_bytes_ += size_bytes;
       advance();
     }));
   });
   ++request_count_;
-  if (data.empty()) return device_.write_zeroes(offset_bytes, size_bytes, std::move(done));
+  if (data.empty()) {
+    rewritten_bytes_ += size_bytes;
+    return device_.write_zeroes(offset_bytes, size_bytes, std::move(done));
+  }
   pace_write(offset_bytes, Buffer::copy_from(data.first(size_bytes)), std::move(done));
 }
 
@@ -155,13 +170,29 @@ void Rollback::pace_write(uint64_t offset_bytes, Buffer data, BlockDevice::Compl
   host_.pace_rewrite(
       rewrite, lifetime_.guard([this, offset_bytes, data = std::move(data),
                                 done = std::move(done)](Callback<void()> on_written) mutable {
-        device_.write(
+        write_difference(
             offset_bytes, data,
             [on_written = std::move(on_written), done = std::move(done)](IoError error) mutable {
               if (error == IoError::kNone) on_written();
               done(error);
             });
       }));
+}
+
+void Rollback::write_difference(uint64_t offset_bytes, const Buffer& data,
+                                BlockDevice::Completion done) {
+  const Buffer current(data.size());
+  device_.read(offset_bytes, current,
+               lifetime_.guard([=, this, done = std::move(done)](IoError error) mutable {
+                 // The write replaces damaged blocks.
+                 const auto [begin, end] = error == IoError::kNone
+                                               ? find_difference(data.bytes(), current.bytes())
+                                               : std::pair<uint64_t, uint64_t>(0, data.size());
+                 if (begin == end) return done(IoError::kNone);
+                 rewritten_bytes_ += end - begin;
+                 device_.write(offset_bytes + begin, data.slice(begin, end - begin),
+                               std::move(done));
+               }));
 }
 
 void Rollback::fail(BlockIndex block, IoError error) {

@@ -7,14 +7,21 @@
 
 namespace remora {
 
-// Writes a snapshot's content to each block that was written after it, or after the last rollback
-// if that was to the same snapshot. These are ordinary writes, so later snapshots stay intact, and
-// an interrupted rollback can be repeated.
+inline constexpr Duration kRollbackProgressInterval = 250ms;
+
+// Its later blocks are those that were written after `snapshot`, or after the last rollback if that
+// was to the same snapshot.
+std::unique_ptr<MemberSnapshotReader> open_change_reader(const HostContext& host,
+                                                         const proto::VolumeRecord& record,
+                                                         proto::Snapshot snapshot);
+
+// Writes a snapshot's content to each of those blocks, unless it has that data already. These are
+// ordinary writes, so later snapshots stay intact, and an interrupted rollback can be repeated.
 class Rollback {
  public:
   // `device` is the volume of `record`. It has no write after `commit_point`, and no other writer.
-  // With `discards_first`, an extra pass frees the data of all those blocks before any is
-  // rewritten, so the rollback needs space only for its result.
+  // With `discards_first`, an extra pass first zeroes the blocks that have no data in the snapshot,
+  // so a copy never exceeds both its initial and its final size.
   Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
            const proto::Snapshot& snapshot, Sequence commit_point, bool discards_first);
 
@@ -35,6 +42,8 @@ class Rollback {
   // Zeroes the blocks if `data` is empty.
   void write_range(BlockSet::Interval blocks, Bytes data);
   void pace_write(uint64_t offset_bytes, Buffer data, BlockDevice::Completion done);
+  // Omits the leading and trailing blocks that equal the volume's.
+  void write_difference(uint64_t offset_bytes, const Buffer& data, BlockDevice::Completion done);
   void fail(BlockIndex block, IoError error);
   void report_progress();
 
