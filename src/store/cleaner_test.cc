@@ -279,6 +279,20 @@ TEST_F(CleanerTest, FullStoreRecoversByDeletion) {
   EXPECT_LE(get_footprint_bytes(), 12 * kMinSegmentBytes);
 }
 
+TEST_F(CleanerTest, SmallReplicasKeepNoSegmentEach) {
+  for (ReplicaId id(2); id < ReplicaId(62); id = ReplicaId(id.value() + 1)) {
+    Replica& replica = store->create_replica({id, VolumeId(id.value()), 1}, kEpoch);
+    ASSERT_EQ(fill(replica, {BlockIndex(0), 4, Sequence(1), false}), IoError::kNone);
+  }
+  scheduler.run_for(60s);
+  // The SimulatedDisk allocates only written blocks, so this counts the segments in use.
+  std::set<uint64_t> segments;
+  for (const uint64_t offset : disk.get_image().list_allocated_offsets())
+    segments.insert(offset / kMinSegmentBytes);
+  EXPECT_LE(segments.size() * kMinSegmentBytes,
+            (2 * store->get_usage().live_bytes) + kOverheadBytes);
+}
+
 TEST_F(CleanerTest, SlowReadKeepsItsSegmentFromReuse) {
   ASSERT_EQ(write(0, 1), IoError::kNone);
   disk.get_options().latency = {30s, 30s};

@@ -107,6 +107,7 @@ class LogStore final : public Store {
       parts_->mutations.record(state, DeleteEntry{revision});
       parts_->log.mark_deleted(state.get_key());
       parts_->extent_writer.close_segment(state.get_key());
+      if (replicas_.empty()) parts_->extent_writer.close_segment(ExtentWriter::kSharedStream);
       parts_->segments.set_replica_count(replicas_.size());
     }
     parts_->log.wait_until_durable(parts_->log.get_end_position(), 0, std::move(done));

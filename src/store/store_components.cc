@@ -28,7 +28,11 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
       log(device, geometry, segments, recycler, trigger, memory,
           [this] { attester.schedule_attestation(); }),
       attester(device, log),
-      extent_writer(device, geometry, segments, trigger),
+      extent_writer(device, geometry, segments, trigger,
+                    [this](ReplicaKey key) -> uint64_t {
+                      ReplicaState* const state = replicas.find_replica(key);
+                      return state == nullptr ? 0 : state->get_map().estimate_live_blocks();
+                    }),
       replicas(device, {.geometry = geometry,
                         .segments = segments,
                         .trigger = trigger,

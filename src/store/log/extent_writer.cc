@@ -5,6 +5,9 @@
 namespace remora::store {
 namespace {
 
+// In a thin store, an open segment adds at most the inverse of this to a replica.
+constexpr uint64_t kMinOwnStreamSegments = 4;
+
 struct PendingWrite {
   ExtentWriter::Addresses addresses;
   Callback<void(const ExtentWriter::Addresses&)> done;
@@ -62,11 +65,18 @@ void ExtentWriter::close_segment(ReplicaKey replica_key) {
   trigger_.note_reclaimable_space();
 }
 
-void ExtentWriter::close_segments_if_space_is_low() {
-  while (is_space_low() && !open_extents_.empty() &&
-         open_extents_.rbegin()->first != kSharedStream) {
-    close_segment(open_extents_.rbegin()->first);
+void ExtentWriter::close_unused_segments() {
+  for (auto open = open_extents_.upper_bound(kSharedStream); open != open_extents_.end();) {
+    const ReplicaKey key = open->first;
+    if (select_stream(key) != key) close_segment(key);
+    open = open_extents_.upper_bound(key);
   }
+}
+
+ReplicaKey ExtentWriter::select_stream(ReplicaKey replica_key) const {
+  const bool is_small = geometry_.is_thin && count_live_blocks_(replica_key) <
+                                                 kMinOwnStreamSegments * geometry_.segment_blocks;
+  return is_small || is_space_low() ? kSharedStream : replica_key;
 }
 
 bool ExtentWriter::is_space_low() const {

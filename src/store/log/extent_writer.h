@@ -12,15 +12,19 @@ namespace remora::store {
 
 // Writes the blocks of fills and of cleaning, unsynced, to segments outside the log. Each replica
 // has its own open segment, so that its deletion frees whole segments. When space is low they all
-// share one, which bounds the space in open segments.
+// share one, as do the small replicas of a thin store, which bounds the space in open segments.
 class ExtentWriter {
  public:
   using Addresses = std::vector<Address>;
   static constexpr ReplicaKey kSharedStream = 0;  // Selects the shared segment.
 
   ExtentWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
-               CheckpointTrigger& trigger)
-      : device_(device), geometry_(geometry), segments_(segments), trigger_(trigger) {}
+               CheckpointTrigger& trigger, std::function<uint64_t(ReplicaKey)> count_live_blocks)
+      : device_(device),
+        geometry_(geometry),
+        segments_(segments),
+        trigger_(trigger),
+        count_live_blocks_(std::move(count_live_blocks)) {}
 
   // Writes 1 to kMaxSliceBlocks blocks, for which enough segments must be free. `done` receives the
   // address of each, and passes them to release_blocks() once the block map has them.
@@ -36,7 +40,8 @@ class ExtentWriter {
 
   void close_segment(ReplicaKey replica_key);
   bool is_space_low() const;
-  void close_segments_if_space_is_low();
+  // Closes the own segments of the replicas that now use the shared one.
+  void close_unused_segments();
 
  private:
   struct Extent {
@@ -44,15 +49,14 @@ class ExtentWriter {
     uint64_t block_count = 0;
   };
 
-  ReplicaKey select_stream(ReplicaKey replica_key) const {
-    return is_space_low() ? kSharedStream : replica_key;
-  }
+  ReplicaKey select_stream(ReplicaKey replica_key) const;
   Extent allocate_extent(ReplicaKey stream, uint64_t max_block_count);
 
   Device& device_;
   Geometry geometry_;
   SegmentTable& segments_;
   CheckpointTrigger& trigger_;
+  std::function<uint64_t(ReplicaKey)> count_live_blocks_;
   absl::btree_map<ReplicaKey, Extent> open_extents_;  // The remainders of the open segments.
 };
 
