@@ -1,6 +1,4 @@
 // A thin store in its file system.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "store/test_store_fixture.h"
@@ -239,14 +237,14 @@ TEST_F(SegmentPoolTest, FullFileSystemAcceptsTheAppendWindow) {
   EXPECT_EQ(store->get_usage().append_window_bytes, 0);
 }
 
-// Known issue G1: an owner that commits on other hosts does not stop at its window.
+// An owner that commits on other hosts does not stop at its window.
 TEST_F(SegmentPoolTest, ReplicaLeavesTheAppendWindowsOfOthers) {
   Replica& other = store->create_replica({ReplicaId(2), VolumeId(2), 8}, kEpoch);
   file.free_block_count = 4000;
   ASSERT_GT(store->get_usage().append_window_bytes, 0);
   for (uint64_t block = 0; write(block, 8) == IoError::kNone;) block += 8;
   const IoError error = append_record(other, make_header(0, 1, RecordKind::kData), [](IoError) {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, IoError::kNone), "error");
+  EXPECT_EQ(error, IoError::kNone);
 }
 
 TEST_F(SegmentPoolTest, FullFileSystemIsCleaned) {

@@ -90,6 +90,16 @@ IoError MutationLog::rewrite_tail_record(ReplicaState& state, const RecordHeader
 IoError MutationLog::write_tail_record(ReplicaState& state, const RecordView& view) {
   const IoError error = admit_record(view.checksums, view.data);
   if (error != IoError::kNone) return error;
+  uint64_t& margin_block_count = state.get_log_progress().margin_block_count;
+  if (!is_file_system_full()) {
+    margin_block_count = 0;
+  } else if (!view.data.empty()) {
+    if (margin_block_count >= segments_.get_append_window_blocks() &&
+        !has_space_for_data(kMinReservedSegments + segments_.count_window_segments())) {
+      return IoError::kNoSpace;
+    }
+    margin_block_count += view.checksums.size();
+  }
   record(state, AppendEntry{view.header}, view.checksums, view.data);
   state.set_verified_epoch(view.header, state.get_promised_epoch());
   return IoError::kNone;
@@ -231,8 +241,10 @@ bool MutationLog::has_space_for_data(uint64_t min_reserved_count) const {
 }
 
 uint64_t MutationLog::get_append_window_bytes() const {
-  const bool is_margin_used = (segments_.is_nearly_full() || is_file_system_full()) &&
-                              !has_space_for_data(kMinReservedSegments + 1);
+  // One segment before the first refusal.
+  const bool is_margin_used =
+      (segments_.is_nearly_full() || is_file_system_full()) &&
+      !has_space_for_data(kMinReservedSegments + segments_.count_window_segments() + 1);
   return is_margin_used ? 0 : segments_.get_append_window_blocks() * kBlockBytes;
 }
 

@@ -62,6 +62,7 @@ class ReplicaState {
     std::optional<CommitEntry> unlogged_commit;
     uint64_t fill_number = 0;
     uint64_t synced_fill_number = 0;
+    uint64_t margin_block_count = 0;  // Appended since the file system became full.
   };
 
   ReplicaState(Context& context, ReplicaKey key, const ReplicaInfo& info);

@@ -176,6 +176,11 @@ uint64_t SegmentTable::get_reservation_target() const {
   return kMinReservedSegments + compute_reserved_margin_segments(geometry_, replica_count_);
 }
 
+uint64_t SegmentTable::count_window_segments() const {
+  if (!geometry_.is_thin || replica_count_ < 2) return 0;
+  return (compute_reserved_margin_segments(geometry_, replica_count_) - 1) / 2;
+}
+
 uint64_t SegmentTable::get_append_window_blocks() const {
   // More than a store receives between two heartbeats, which update an owner's window.
   constexpr uint64_t kUnreportedBlocks = 4 * kGiB / kBlockBytes;

@@ -122,6 +122,8 @@ class SegmentTable {
   bool is_file_system_full() const {
     return is_growth_blocked() && free_.count_reserved() < get_reservation_target();
   }
+  // On a full file system, the reserved segments that a replica beyond its window leaves to others.
+  uint64_t count_window_segments() const;
   uint64_t get_append_window_blocks() const;  // See StoreUsage.
   bool has_space_for_cleaning() const {
     return get_free_count() > kLogReserveSegments &&
