@@ -360,8 +360,6 @@ class SmallPoolTest : public SegmentPoolTest {
     restart_without_reserved_segments();
     for (uint64_t block = 0; block < 40 * kSegmentBlocks; block += kSegmentBlocks)
       ASSERT_EQ(write(block, 16, RecordKind::kZero), IoError::kNone);
-    scheduler.run_for(20s);
-    ASSERT_EQ(store->get_activity().cleaned_bytes, 0);
   }
 };
 
@@ -378,16 +376,30 @@ TEST_F(SmallPoolTest, CleaningResumesAfterEachRestart) {
 }
 
 TEST_F(SmallPoolTest, OneReservedSegmentSufficesForCleaning) {
+  options.can_recycle_segments = false;
   create_garbage_without_reserved_segments();
+  scheduler.run_for(20s);
+  ASSERT_EQ(store->get_activity().cleaned_bytes, 0);
   file.free_block_count = kSegmentBlocks;
   expect_resumed_store();
 }
 
-// Known issue G85: a restart closes the cleaner's destination, and a new one needs a whole segment.
 TEST_F(SmallPoolTest, CleaningResumesWithoutAReservedSegment) {
   create_garbage_without_reserved_segments();
-  const bool has_free_space = wait_for_free_space();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_free_space), "has_free_space");
+  EXPECT_TRUE(wait_for_free_space());
+  expect_resumed_store();
+}
+
+TEST_F(SmallPoolTest, CleaningInPlaceSurvivesCrashes) {
+  create_garbage_without_reserved_segments();
+  ASSERT_EQ(flush(get_replica()), IoError::kNone);
+  for (int round = 0; round < 40; ++round) {
+    restart();
+    scheduler.run_for(round * 500us);
+  }
+  expect_all_blocks_readable();
+  EXPECT_TRUE(wait_for_free_space());
+  expect_resumed_store();
 }
 
 class PreallocatedFileTest : public SegmentPoolTest {

@@ -18,7 +18,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
                  cleaner.schedule_cleaning();
                }),
       pool(device, geometry, segments, [this] { cleaner.schedule_cleaning(); }),
-      recycler(device, geometry, segments, trigger),
+      recycler(device, geometry, segments, trigger, [this] { cleaner.schedule_cleaning(); }),
       discarder(device, geometry, segments),
       pages(geometry),
       cache(device, pages,
@@ -28,7 +28,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
       log(device, geometry, segments, recycler, trigger, memory,
           [this] { attester.schedule_attestation(); }),
       attester(device, log),
-      extent_writer(device, geometry, segments, trigger,
+      extent_writer(device, geometry, segments, recycler, trigger,
                     [this](ReplicaKey key) -> uint64_t {
                       ReplicaState* const state = replicas.find_replica(key);
                       return state == nullptr ? 0 : state->get_map().estimate_live_blocks();

@@ -53,6 +53,8 @@ bool Cleaner::has_space_for_relocator() const {
   // Its destination could be a hole, or a replica's own segment, which ENOSPC would close.
   if (segments_.is_growth_unknown()) return false;
   const bool is_only_source = busy_count_ == 0 && !segments_.has_cleaned_segments();
+  if (segments_.needs_cleaning_in_place())
+    return is_only_source && writer_.count_remaining_blocks(ExtentWriter::kSharedStream) > 0;
   const uint64_t free_count =
       segments_.is_growth_blocked() ? segments_.get_reserved_count() : segments_.get_free_count();
   return segments_.has_space_for_cleaning() &&

@@ -29,7 +29,8 @@ void ExtentWriter::write_blocks(ReplicaKey replica_key, const Buffer& data,
       write->addresses.push_back(extent.address + index);
       segments_.hold(geometry_.get_segment(extent.address));
     }
-    if (open_extents_.at(stream).block_count == 0) {
+    if (const auto open = open_extents_.find(stream);
+        open != open_extents_.end() && open->second.block_count == 0) {
       segments_.release(geometry_.get_segment(extent.address));
       open_extents_.erase(stream);
     }
@@ -52,9 +53,10 @@ uint64_t ExtentWriter::count_contiguous_blocks(std::span<const Address> addresse
   return std::min<uint64_t>(addresses.size(), segment_end - addresses.front());
 }
 
-uint64_t ExtentWriter::count_remaining_blocks(ReplicaKey replica_key) const {
+uint64_t ExtentWriter::count_remaining_blocks(ReplicaKey replica_key) {
   const auto open = open_extents_.find(select_stream(replica_key));
-  return open == open_extents_.end() ? 0 : open->second.block_count;
+  if (open != open_extents_.end()) return open->second.block_count;
+  return segments_.needs_cleaning_in_place() ? recycler_.prepare_extent() : 0;
 }
 
 void ExtentWriter::close_segment(ReplicaKey replica_key) {
@@ -85,6 +87,11 @@ bool ExtentWriter::is_space_low() const {
 }
 
 ExtentWriter::Extent ExtentWriter::allocate_extent(ReplicaKey stream, uint64_t max_block_count) {
+  if (segments_.needs_cleaning_in_place() && !open_extents_.contains(stream)) {
+    const uint64_t block_count = std::min(max_block_count, recycler_.prepare_extent());
+    REMORA_CHECK(block_count == max_block_count);
+    return {recycler_.take_blocks(block_count), block_count};
+  }
   Extent& remainder = open_extents_[stream];
   if (remainder.block_count == 0) {
     // These writes are not synced, so a hole serves as well, and is not written twice.

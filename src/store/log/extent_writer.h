@@ -6,6 +6,7 @@
 
 #include "store/device/device.h"
 #include "store/space/checkpoint_trigger.h"
+#include "store/space/segment_recycler.h"
 #include "store/space/segment_table.h"
 
 namespace remora::store {
@@ -19,10 +20,12 @@ class ExtentWriter {
   static constexpr ReplicaKey kSharedStream = 0;  // Selects the shared segment.
 
   ExtentWriter(Device& device, const Geometry& geometry, SegmentTable& segments,
-               CheckpointTrigger& trigger, std::function<uint64_t(ReplicaKey)> count_live_blocks)
+               SegmentRecycler& recycler, CheckpointTrigger& trigger,
+               std::function<uint64_t(ReplicaKey)> count_live_blocks)
       : device_(device),
         geometry_(geometry),
         segments_(segments),
+        recycler_(recycler),
         trigger_(trigger),
         count_live_blocks_(std::move(count_live_blocks)) {}
 
@@ -36,7 +39,8 @@ class ExtentWriter {
   uint64_t count_contiguous_blocks(std::span<const Address> addresses) const;
 
   // Returns how many blocks write_blocks() accepts for `replica_key` without allocating a segment.
-  uint64_t count_remaining_blocks(ReplicaKey replica_key) const;
+  // For cleaning in place, they may be another segment's garbage.
+  uint64_t count_remaining_blocks(ReplicaKey replica_key);
 
   void close_segment(ReplicaKey replica_key);
   bool is_space_low() const;
@@ -55,6 +59,7 @@ class ExtentWriter {
   Device& device_;
   Geometry geometry_;
   SegmentTable& segments_;
+  SegmentRecycler& recycler_;
   CheckpointTrigger& trigger_;
   std::function<uint64_t(ReplicaKey)> count_live_blocks_;
   absl::btree_map<ReplicaKey, Extent> open_extents_;  // The remainders of the open segments.

@@ -17,22 +17,34 @@ constexpr int kMaxSkippedExtents = 8;
 std::optional<Address> SegmentRecycler::allocate_extent(uint64_t block_count) {
   has_recent_request_ = true;
   load_segments();
-  for (int skipped_count = 0; skipped_count < kMaxSkippedExtents;) {
-    if (active_.empty()) activate_segments();
-    if (active_.empty()) break;
-    const std::vector<Extent>& extents = active_.front().extents;
-    if (extents.empty()) {
-      release_segment(active_.front());
-      active_.pop_front();
-    } else if (extents.back().block_count >= block_count) {
+  for (int skipped_count = 0; skipped_count < kMaxSkippedExtents; ++skipped_count) {
+    const uint64_t extent_blocks = find_extent();
+    if (extent_blocks == 0) break;
+    if (extent_blocks >= block_count) {
       device_.get_activity().recycled_bytes += block_count * kBlockBytes;
       return take_blocks(block_count);
-    } else {
-      take_blocks(extents.back().block_count);
-      ++skipped_count;
     }
+    take_blocks(extent_blocks);
   }
   return std::nullopt;
+}
+
+uint64_t SegmentRecycler::prepare_extent() {
+  const uint64_t block_count = find_extent();
+  load_segments();
+  // A checkpoint releases the segments, and lets the cleaner ask again.
+  if (!loading_.empty()) trigger_.note_mutation();
+  return block_count;
+}
+
+uint64_t SegmentRecycler::find_extent() {
+  while (true) {
+    if (active_.empty()) activate_segments();
+    if (active_.empty()) return 0;
+    if (!active_.front().extents.empty()) return active_.front().extents.back().block_count;
+    release_segment(active_.front());
+    active_.pop_front();
+  }
 }
 
 void SegmentRecycler::handle_checkpoint(const proto::StoreCheckpoint& checkpoint) {
@@ -61,7 +73,9 @@ absl::Status SegmentRecycler::read_extents(MapReader& reader, HeldSegment& segme
   std::vector<bool> is_live(geometry_.segment_blocks);
   for (const BlockReference& reference : references)
     is_live[geometry_.get_offset(reference.address)] = true;
-  for (uint64_t offset = geometry_.segment_blocks; offset-- > 0;) {
+  uint64_t end_offset = geometry_.segment_blocks;
+  while (segment.omits_end && end_offset > 0 && !is_live[end_offset - 1]) --end_offset;
+  for (uint64_t offset = end_offset; offset-- > 0;) {
     if (is_live[offset]) continue;
     const Address address = geometry_.get_address(segment.index, offset);
     if (segment.extents.empty() || segment.extents.back().address != address + 1)
@@ -79,8 +93,10 @@ void SegmentRecycler::load_segments() {
          has_exact_summaries_ && segments_.needs_recycling()) {
     const std::optional<SegmentIndex> index = segments_.find_recyclable_segment();
     if (!index) return;
-    HeldSegment& segment = loading_.emplace_back(
-        HeldSegment{.index = *index, .garbage_blocks = segments_.count_garbage_blocks(*index)});
+    HeldSegment& segment =
+        loading_.emplace_back(HeldSegment{.index = *index,
+                                          .garbage_blocks = segments_.count_garbage_blocks(*index),
+                                          .omits_end = segments_.needs_cleaning_in_place()});
     garbage_blocks_ += segment.garbage_blocks;
     segments_.hold(*index);
     device_.read_map([this, &segment](MapReader& reader) { return read_extents(reader, segment); },
@@ -91,6 +107,7 @@ void SegmentRecycler::load_segments() {
                          segment.garbage_blocks += extent.block_count;
                        garbage_blocks_ += segment.garbage_blocks;
                        segment.is_loaded = true;
+                       if (segment.omits_end) on_loaded_();
                      });
   }
 }
@@ -114,6 +131,7 @@ void SegmentRecycler::activate_segments() {
 }
 
 Address SegmentRecycler::take_blocks(uint64_t block_count) {
+  has_recent_request_ = true;
   HeldSegment& segment = active_.front();
   const Extent extent = segment.extents.back();
   segment.extents.back() = {extent.address + block_count, extent.block_count - block_count};

@@ -339,11 +339,17 @@ double SegmentTable::compute_victim_score(const Segment& segment) const {
 
 bool SegmentTable::needs_recycling() const {
   if (!geometry_.can_recycle_segments) return false;
+  if (needs_cleaning_in_place()) return true;
   if (geometry_.recycles_early && garbage_blocks_ > live_blocks_ / 4) return true;
   return is_free_space_below(SpaceLevel::kRecycling) && garbage_blocks_ < live_blocks_;
 }
 
 std::optional<SegmentIndex> SegmentTable::find_recyclable_segment() const {
+  if (needs_cleaning_in_place()) {
+    auto fullest = checkpointed_.lower_bound({(geometry_.segment_blocks * 31 / 32) + 1, 0});
+    if (fullest == checkpointed_.begin() || --fullest == checkpointed_.begin()) return std::nullopt;
+    return fullest->second;
+  }
   const auto found = checkpointed_.lower_bound({geometry_.segment_blocks / 8, 0});
   if (found == checkpointed_.end() || found->first > geometry_.segment_blocks * 31 / 32)
     return std::nullopt;

@@ -129,6 +129,10 @@ class SegmentTable {
     return get_free_count() > kLogReserveSegments &&
            (!is_file_system_full() || free_.count_reserved() > 0);
   }
+  // True if cleaning can get no segment as its destination, and uses the garbage of others.
+  bool needs_cleaning_in_place() const {
+    return geometry_.can_recycle_segments && is_file_system_full() && free_.count_reserved() == 0;
+  }
   bool has_live_blocks(SegmentIndex index) const;
   uint64_t get_live_blocks() const { return live_blocks_ + merging_blocks_ + unmerged_blocks_; }
   uint64_t get_available_blocks() const {
@@ -141,9 +145,12 @@ class SegmentTable {
   // Returns a checkpointed segment whose cleaning is worthwhile. Without recycling it prefers old
   // ones, whose live blocks are less likely to be overwritten soon; see journal/recycling.md.
   std::optional<SegmentIndex> choose_victim();
-  // True if cleaning is about to start, and would cost more than writes to scattered blocks.
+  // True if cleaning is about to start, and would cost more than writes to scattered blocks, or if
+  // it runs in place.
   bool needs_recycling() const;
   // Returns the checkpointed segment with the most garbage, except those that are cheap to clean.
+  // For cleaning in place it is the one with the least, and never the next victim, so that blocks
+  // only move to fuller segments.
   std::optional<SegmentIndex> find_recyclable_segment() const;
   uint64_t count_garbage_blocks(SegmentIndex index) const {
     return geometry_.segment_blocks - segments_[index].live_blocks;
