@@ -21,6 +21,11 @@ member and can use up its margin, as can the map. An idle owner learns of that o
 
 **Later.** A nearly full member now gets no data while others have space: see [space-allowance](../space-allowance.md).
 
+**Later still.** On a full file system, the store refuses a replica that has appended more than its window while almost half of the margin remains, which is left to the others.
+It reports a window of zero one segment earlier, so an owner that obeys it is not refused. Partial discards therefore stop earlier. The test is `ReplicaLeavesTheAppendWindowsOfOthers`.
+A reservation of all windows was not built: it would leave no margin to partial discards, unless each replica had a window of its own.
+Space for growth is still not reserved in each store, which is the cause of [G2](G2-overfull-deadlock.md).
+
 **Rejected.** Ending the epoch before the refused record: a takeover cannot prove that a record was never committed.
 Sending a nearly full member no more data: it would become incomplete sooner, and its catch-up may use the same margin. Neither was built.
 

@@ -12,5 +12,8 @@ deallocated all its reserved segments for the map, the other writer took those t
 **Cost.** Up to 8 MiB for each store. A writer that takes all free space within microseconds can still starve the map;
 discards then last for three more segments. That is open: on a loaded machine, the tester's workload stalled in 2 of 4 runs.
 
+**Reuse of map files** was examined, and not built. RocksDB finds a table's footer by the file's size, and shrinking a reused file frees its end for the other writer.
+So the lengths would have to be stored elsewhere, in a format that 0.5.0 cannot read.
+
 **Tests.** `SegmentPoolTest.FullMapLeavesSegmentsToTheLog`. The reserve's part was checked only with the tester's workload.
 `test_competing_writer.py` is an expected failure for the open part. It depends on timing, and showed the stall on XFS, but not on ext4 or tmpfs.

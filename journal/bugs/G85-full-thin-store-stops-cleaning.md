@@ -19,7 +19,10 @@ fails with ENOSPC, the pool reserves nothing and deallocates one segment every 5
 **Tests.** `SmallPoolTest.*`, `SegmentPoolTest.FillOfAHoleGetsReservedSpace` and `SegmentPoolTest.BatchInAHoleGetsTheLastReservedSpace`.
 The tester's workload stalled in 3 of 6 runs of 170 s before the fix, and in 0 of 8 after it.
 
-**Open.** A store that starts without any reserved segment cannot clean until one segment's space is freed, or a discard empties a segment.
-That follows if another writer takes the space during the start, or if the store stops while it cleans into its last segment.
-A fix must reopen a partly written destination, whose end the checkpoint does not record; that was not attempted.
-`SmallPoolTest.CleaningResumesWithoutAReservedSegment` is an expected failure.
+**Without any reserved segment.** A store that started so could not clean until a segment's space was freed. That follows if another writer takes the space during the start,
+or if the store stops while it cleans into its last segment. The cleaner now cleans **in place**: it writes to the garbage of other segments, which the [recycler](../recycling.md) provides
+under its usual conditions. Blocks move only from the emptiest segment to the fullest ones, so it ends. It omits the blocks after a segment's last live one, which may be a hole.
+Reopening the partly written destination would have needed its end in the checkpoint, and would not have helped beside another writer.
+The tests are `CleaningResumesWithoutAReservedSegment` and `CleaningInPlaceSurvivesCrashes`.
+
+**Open.** A store that does not recycle (`recycle_segments = false`, or formatted before 0.4.0) still needs one segment. `OneReservedSegmentSufficesForCleaning` shows that it waits.

@@ -47,6 +47,7 @@ StoreComponents::StoreComponents(EventLoop& loop, Disk& disk, MapDatabase& datab
       checkpointer(device, geometry, segments, trigger, cache, merger, log, replicas,
                    [this] {
                      recycler.handle_checkpoint(checkpointer.get_durable_checkpoint());
+                     extent_writer.close_idle_segments();
                      pool.schedule_maintenance();
                      discarder.schedule_discards();
                      cleaner.schedule_cleaning();

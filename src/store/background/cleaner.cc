@@ -71,7 +71,7 @@ LiveBlockScan::Pace Cleaner::choose_pace() const {
 }
 
 void Cleaner::start_relocators() {
-  writer_.close_unused_segments();
+  writer_.close_segments_if_space_is_low();
   // Bounds the moves that wait for a checkpoint.
   if (segments_.get_round_segment_count() >
       std::max(2 * geometry_.get_cleaning_round_segments(),

@@ -35,8 +35,9 @@ bool SegmentRelocator::write_next_slice() {
   if (remainder_.empty()) return false;
   const ReplicaKey key = remainder_.front().replica_key;
   // Nothing would close a segment of a deleted replica.
-  const ReplicaKey stream =
-      replicas_.check_replica(key) == IoError::kNone ? key : ExtentWriter::kSharedStream;
+  const bool has_own_stream =
+      replicas_.check_replica(key) == IoError::kNone && !writer_.is_replica_small(key);
+  const ReplicaKey stream = has_own_stream ? key : ExtentWriter::kSharedStream;
   // The destination may have been the last segment. Only a finished victim replaces it.
   const uint64_t max_block_count =
       segments_.has_space_for_cleaning()

@@ -67,18 +67,25 @@ void ExtentWriter::close_segment(ReplicaKey replica_key) {
   trigger_.note_reclaimable_space();
 }
 
-void ExtentWriter::close_unused_segments() {
-  for (auto open = open_extents_.upper_bound(kSharedStream); open != open_extents_.end();) {
-    const ReplicaKey key = open->first;
-    if (select_stream(key) != key) close_segment(key);
-    open = open_extents_.upper_bound(key);
+void ExtentWriter::close_segments_if_space_is_low() {
+  while (is_space_low() && !open_extents_.empty() &&
+         open_extents_.rbegin()->first != kSharedStream) {
+    close_segment(open_extents_.rbegin()->first);
   }
 }
 
-ReplicaKey ExtentWriter::select_stream(ReplicaKey replica_key) const {
-  const bool is_small = geometry_.is_thin && count_live_blocks_(replica_key) <
-                                                 kMinOwnStreamSegments * geometry_.segment_blocks;
-  return is_small || is_space_low() ? kSharedStream : replica_key;
+bool ExtentWriter::is_replica_small(ReplicaKey replica_key) const {
+  return geometry_.is_thin &&
+         count_live_blocks_(replica_key) < kMinOwnStreamSegments * geometry_.segment_blocks;
+}
+
+void ExtentWriter::close_idle_segments() {
+  for (auto open = open_extents_.upper_bound(kSharedStream); open != open_extents_.end();) {
+    const ReplicaKey key = open->first;
+    if (is_replica_small(key))
+      std::exchange(open->second.is_idle, true) ? close_segment(key) : trigger_.note_mutation();
+    open = open_extents_.upper_bound(key);
+  }
 }
 
 bool ExtentWriter::is_space_low() const {

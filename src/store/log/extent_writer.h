@@ -13,7 +13,7 @@ namespace remora::store {
 
 // Writes the blocks of fills and of cleaning, unsynced, to segments outside the log. Each replica
 // has its own open segment, so that its deletion frees whole segments. When space is low they all
-// share one, as do the small replicas of a thin store, which bounds the space in open segments.
+// share one, which bounds the space in open segments. So does the cleaning of small replicas.
 class ExtentWriter {
  public:
   using Addresses = std::vector<Address>;
@@ -44,16 +44,22 @@ class ExtentWriter {
 
   void close_segment(ReplicaKey replica_key);
   bool is_space_low() const;
-  // Closes the own segments of the replicas that now use the shared one.
-  void close_unused_segments();
+  void close_segments_if_space_is_low();
+  // True in a thin store if an open segment would add much to the replica's size.
+  bool is_replica_small(ReplicaKey replica_key) const;
+  // Called after each checkpoint. Closes those of small replicas without a write since the last.
+  void close_idle_segments();
 
  private:
   struct Extent {
     Address address;
     uint64_t block_count = 0;
+    bool is_idle = false;  // Since the last checkpoint.
   };
 
-  ReplicaKey select_stream(ReplicaKey replica_key) const;
+  ReplicaKey select_stream(ReplicaKey replica_key) const {
+    return is_space_low() ? kSharedStream : replica_key;
+  }
   Extent allocate_extent(ReplicaKey stream, uint64_t max_block_count);
 
   Device& device_;
