@@ -111,7 +111,8 @@ run_tsan_stage() {
   build_preset tsan "${threaded_tests[@]}" remora remora-bench
   export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer_suppressions.txt'"
   run_ctest tsan --label-regex "^($(IFS='|' && echo "${threaded_tests[*]}"))$"
-  run_pytest tsan -m sanitized tests/integration/test_{devices,migration,takeover}.py
+  run_pytest tsan -m sanitized \
+    tests/integration/test_{clones,devices,migration,takeover,vhost_user}.py
 }
 
 run_fuzz_stage() {

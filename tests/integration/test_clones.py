@@ -44,6 +44,7 @@ def modify_content(guest, offset=0):
     guest.trim(offset + MIB, MIB)
 
 
+@pytest.mark.sanitized
 def test_clone_has_the_snapshots_content_and_changes_independently(cluster):
     content = create_image(cluster)
     guest = attach_clone(cluster, "image@v1", content, size_bytes=20 * MIB)
@@ -64,6 +65,7 @@ def test_clone_has_the_snapshots_content_and_changes_independently(cluster):
 
 
 @pytest.mark.cluster(nodes=6)
+@pytest.mark.sanitized
 def test_clone_migrates_and_survives_two_lost_hosts_of_its_parent(cluster):
     guest = attach_clone(cluster, "image@v1", create_image(cluster))
     modify_content(guest)
@@ -112,6 +114,7 @@ def test_parent_is_protected_until_no_clone_or_snapshot_needs_it(cluster, is_att
     check_snapshots(cluster, {"vm@late": early_content})
 
 
+@pytest.mark.sanitized
 def test_flatten_keeps_concurrent_writes(cluster):
     guest = attach_clone(cluster, "image@v1", create_image(cluster))
     with ThreadPoolExecutor() as executor:
