@@ -131,7 +131,7 @@ On tmpfs. Each database sends 20,000 writes/s. The rows of 0.4.1 are from other 
 | The database's relocation in `real`; its p99 over that before | 1 GiB/s; 1.25 | 67 and 75 MiB/s; 0.99 and 1.2 | Modelled | Missed; met |
 | On a link that guests load to 80%: p99 over that before | 1.5 | 2.9, and the drain ends. A device at 80% was not measured. | Modelled, development | Missed |
 | Local reads in the first second, after 3 s of preparation | 95% | 100% with hot chunks, once all 2 GiB were copied. At 100 MiB/s, a development build had 85 and 90%, and 63% with scattered hot blocks. | tmpfs | Met only if the copy ends in time |
-| Write p99 after a move to a distant zone | As before | [14 after, 15 before](../docs/zones.md#measured), with round trips of 2 ms within a zone and 5 ms between zones | Separate machines, development, 2,000 writes/s | Met |
+| Write p99 after a move to a distant zone | As before | [14 after, 15 before](feature-measurements.md#a-move-to-another-zone), with round trips of 2 ms within a zone and 5 ms between zones | Separate machines, development, 2,000 writes/s | Met |
 | Longest pause between zones at 5 ms, in every mode | 50 | First write: 27 | Modelled, development | Other modes not measured |
 | Four hosts of 64 drained at once: p99 over that before | 1.5 | 32 over 22. Before a drain, 0.4 had [1.1 to 2.0](../docs/scale.md). | tmpfs | Missed: the ratio is 1.5 only because the p99 before is worse |
 | **Faults** | | | | |

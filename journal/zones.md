@@ -43,7 +43,7 @@ The kernel had no `netem`. wirefilter between two pipes lost its framing under l
 ## Separate machines
 
 The question was whether, with a disk for each host and real round trips, the copy controller keeps the guest's p99, and whether writes recover after a move.
-[docs/zones.md](../docs/zones.md#measured) has the set-up and the result. Both hold for the p99, but the machines' own p99 of 13 to 15 ms would hide a small effect.
+[feature-measurements.md](feature-measurements.md#a-move-to-another-zone) has the set-up and the result. Both hold for the p99, but the machines' own p99 of 13 to 15 ms would hide a small effect.
 
 - The controller held every copy to a new host in the other zone at about 8 MiB/s, the eighth of `copy_rate_min` that it leaves an overloaded device. A first move of 1 GiB was therefore 60% local after 70 s,
   and I repeated it with 96 MiB. A drain of 1 GiB within the zone took 41 s. I did not find out why it saw an overload; the noisy baseline is my guess.
