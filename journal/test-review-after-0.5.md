@@ -58,3 +58,21 @@ A model reviewer who had written none of them read each changed test, checker an
 A second reader checked two later changes of the simulator. The exemption in `check_ancestors()` covers only a clone whose command never succeeded, that was never opened, and
 while a recovery omits it. [The operator's restraint with `--lost`](bugs/simulator-lost-hosts-beside-a-rollback.md) keeps a run within the documented two losses. Neither has a ceiling on how
 often it applies, and L119's new rule has no mutation.
+
+## Ceilings of the simulator's exemptions
+
+Each relaxed check now counts the seeds in which it applied, and a run fails above a ceiling. In 20,000 seeds:
+
+| Exemption | Seeds |
+|---|---|
+| The operator starts absent hosts, to keep a last copy | 21 |
+| Only the recovery's own report says that a seal failed | 15 |
+| An unconfirmed clone is omitted | 11 |
+| A replica is left on a damaged store | 8 |
+| A rollback of etcd is unnoticed | 5 |
+| A deleted volume is rebuilt | 2 |
+| A destroyed member is counted | 1 |
+| A fence keeps a destination; a deleted volume's request is pending; a volume is unproven with a fenced attachment; the progress check repeats | 0 |
+
+The witness checker now restates the proof's rule instead of calling the product's. Two checks still take the product's word, for a failed seal and for
+`keeps_destination`. The ceilings bound how often, but do not check the cause.

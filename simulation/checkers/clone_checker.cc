@@ -24,7 +24,10 @@ void check_ancestors(Environment& environment, VolumeMonitor& monitor) {
     const proto::VolumeRecord& record = volume->record;
     // A recovery may undo a creation that has not succeeded. The check resumes if the record
     // returns.
-    if (volume->is_omitted && !volume->is_confirmed_clone && record.opened_epoch() == 0) continue;
+    if (volume->is_omitted && !volume->is_confirmed_clone && record.opened_epoch() == 0) {
+      environment.record_exemption("unconfirmed clone omitted");
+      continue;
+    }
     const auto is_dependent = [&](const proto::Snapshot& snapshot) {
       return snapshot.deletion_id() == 0 && (volume->snapshots.has_ancestors(snapshot.id()) ||
                                              needs_ancestors(record, snapshot.sequence()));

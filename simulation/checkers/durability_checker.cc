@@ -275,6 +275,7 @@ void DurabilityChecker::check_copy_count(std::string_view cause) {
   for (const proto::Member& member : record_.members())
     hosts.emplace(member.replica_id(), member.host());
   if (!find_missing_copy(hosts)) return abandoned_hosts_.clear();
+  environment_.record_exemption("destroyed member counted");
   hosts.insert(abandoned_hosts_.begin(), abandoned_hosts_.end());
   if (const auto missing = find_missing_copy(hosts)) {
     environment_.report_violation(

@@ -14,6 +14,7 @@ namespace remora::sim {
 
 // How often each fault, command and outcome occurred, by name.
 using Counters = std::map<std::string, uint64_t>;
+inline constexpr std::string_view kExemptionPrefix = "exemption: ";
 
 // What every part of one simulation shares.
 struct Environment {
@@ -27,6 +28,11 @@ struct Environment {
     if (!violation.empty()) return;
     violation = fmt::format(format, std::forward<Arguments>(arguments)...);
     spdlog::critical("violation: {}", violation);
+  }
+
+  // Counts once in a seed. cluster/exemptions.cc has the ceiling of each name.
+  void record_exemption(std::string_view name) {
+    counters[fmt::format("{}{}", kExemptionPrefix, name)] = 1;
   }
 
   Scheduler scheduler;

@@ -119,8 +119,9 @@ bool OwnershipChecker::is_change_allowed(const proto::VolumeRecord& previous) co
   if (next.id() == previous.successor().attachment().id()) {
     if (previous.is_forced()) return false;
     if (previous.successor().is_abort()) return has_command(kAbort);
-    return previous.fence().keeps_destination() || can_write(AttachmentId(next.id())) ||
-           has_command(kMigrate, next.host());
+    if (can_write(AttachmentId(next.id())) || has_command(kMigrate, next.host())) return true;
+    environment_.record_exemption("fence keeps a destination");
+    return previous.fence().keeps_destination();
   }
   // A direct successor that reaches etcd but no member. Epoch 0 has no release.
   if (previous.epoch() != 0 && record_.opened_epoch() == previous.epoch() + 1 &&

@@ -154,7 +154,7 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
   std::unique_ptr<MonitoredVolume>& volume =
       volumes_[VolumeId(*metadata::parse_trailing_id(change.key))];
   if (volume != nullptr && volume->is_deleted()) {
-    if (is_rebuilt) ++environment_.counters["record: deleted volume rebuilt"];
+    if (is_rebuilt) environment_.record_exemption("deleted volume rebuilt");
     return;
   }
   proto::VolumeRecord next = change.revision != 0
@@ -179,7 +179,7 @@ void VolumeMonitor::handle_change(const KeyValue& change) {
     if (!is_restore_detectable_ || environment_.etcd.is_rollback_known()) {
       return environment_.report_violation("an outdated record changed before the freeze");
     }
-    ++environment_.counters["record: unnoticed rollback"];
+    environment_.record_exemption("unnoticed rollback");
     environment_.etcd.set_restored(true);
     if (change.revision != 0) return;  // A deletion's tombstones outlast the recovery.
     volume->record.clear_attachment();

@@ -1,7 +1,5 @@
 #include "simulation/checkers/witness_checker.h"
 
-#include "replication/record/witnesses.h"
-
 namespace remora::sim {
 
 void WitnessChecker::handle_record_change(const metadata::VersionedVolume& volume,
@@ -17,11 +15,20 @@ void WitnessChecker::observe_stored_record(ReplicaId replica, Revision revision)
   stored_revisions_[replica] = std::max(stored_revisions_[replica], revision);
 }
 
+// Restates the rule of docs/replication.md, so that a change of the product's does not weaken it.
 bool WitnessChecker::is_provable(const metadata::VersionedVolume& volume) {
-  return is_record_proven(volume.record, [&](const proto::Member& member) {
-    return stored_revisions_[ReplicaId(member.replica_id())] <= volume.revision &&
-           !environment_.damaged_hosts.contains(member.host());
-  });
+  const proto::VolumeRecord& record = volume.record;
+  std::set<std::string_view> witness_hosts;
+  std::set<std::string_view> unseen_hosts;
+  for (const proto::Member& member : record.members()) {
+    if (member.is_witness()) witness_hosts.insert(member.host());
+    if (member.is_excluded() && !member.is_witness() && record.witness_quorum() != 0) continue;
+    if (stored_revisions_[ReplicaId(member.replica_id())] > volume.revision ||
+        environment_.damaged_hosts.contains(member.host()))
+      unseen_hosts.insert(member.host());
+  }
+  const size_t majority = std::min<size_t>((witness_hosts.size() / 2) + 1, 3);
+  return unseen_hosts.size() < (record.is_shrinking() ? 2 : majority);
 }
 
 bool WitnessChecker::are_holders_announced(const std::set<ReplicaId>& holders, Sequence sequence) {

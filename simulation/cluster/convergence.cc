@@ -26,20 +26,22 @@ std::string describe_host_divergence(Cluster& cluster, Host& host) {
   const bool may_be_omitted = cluster.parameters.loses_metadata &&
                               std::ranges::any_of(cluster.hosts, &Host::is_storage_damaged);
   for (const auto& [id, guest] : host.get_guests()) {
-    if (may_be_omitted && guest->get_volume().is_deleted()) continue;
-    if (guest->get_volume().is_unrecoverable) continue;
-    if (!guest->is_idle()) return fmt::format("guest request is pending: attachment={:016x}", id);
+    if (guest->is_idle() || guest->get_volume().is_unrecoverable) continue;
+    if (!may_be_omitted || !guest->get_volume().is_deleted())
+      return fmt::format("guest request is pending: attachment={:016x}", id);
+    cluster.environment.record_exemption("deleted volume's request pending");
   }
   for (const auto& device : host.get_devices()) {
     if (device->get_store() == nullptr) return "store is not open";
-    // A recovery drops the watermark, so a rollback may bring back a replica without a tombstone.
-    if (cluster.parameters.loses_metadata && host.is_storage_damaged()) continue;
     for (const Replica* replica : device->get_store()->get_replicas()) {
       const ReplicaInfo& info = replica->get_info();
       const MonitoredVolume& volume = cluster.monitor.get_volume(info.volume_id);
-      if (!volume.is_unrecoverable && metadata::find_member(volume.record, info.id) == nullptr) {
+      if (volume.is_unrecoverable || metadata::find_member(volume.record, info.id) != nullptr)
+        continue;
+      // A recovery drops the watermark, so a rollback may bring back a replica without a tombstone.
+      if (!cluster.parameters.loses_metadata || !host.is_storage_damaged())
         return fmt::format("replica is leaked: replica={:016x}", info.id);
-      }
+      cluster.environment.record_exemption("replica left on a damaged store");
     }
   }
   if (!cluster.environment.etcd.read_prefix(metadata::get_tombstone_prefix(host.get_name()))

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "simulation/cluster/exemptions.h"
 #include "simulation/cluster/seed_runner.h"
 #include "simulation/cluster/simulation.h"
 
@@ -23,9 +24,11 @@ int replay_seed(uint64_t seed, bool is_traced) {
 int run_range(const RunnerOptions& options) {
   const RunSummary summary = run_seeds(options);
   print_counters(summary.counters);
+  const auto excesses = list_exceeded_ceilings(summary.counters, summary.seed_count);
+  for (const std::string& excess : excesses) fmt::print("{}\n", excess);
   fmt::print("{} seeds from {}, {} failed\n", summary.seed_count, options.first_seed,
              summary.failure_count);
-  return summary.failure_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  return summary.failure_count == 0 && excesses.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 }  // namespace

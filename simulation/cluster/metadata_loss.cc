@@ -77,7 +77,9 @@ void MetadataLoss::check_rebuilt_records(const proto::Generation& generation) {
         has_surveyed_marker(id))
       environment_.report_violation("recorded deletion undone: volume={}", volume->record.name());
   }
-  is_partial_ |= !generation.lists_sealed_replicas();  // A host has failed during the seal.
+  // A host has failed during the seal.
+  if (!generation.lists_sealed_replicas() && !std::exchange(is_partial_, true))
+    environment_.record_exemption("recovery reports a failed seal");
   cluster_.monitor.handle_recovery(is_partial_);
   for (const MonitoredVolume* volume : cluster_.monitor.list_live_volumes()) {
     if (!is_partial_ && volume->record.has_missing_proof() &&
@@ -186,7 +188,7 @@ void MetadataLoss::create_recovery() {
   // `--lost` ends a takeover's wait, so it would be the third loss that docs/guarantees.md
   // excludes.
   if (would_abandon_last_copy()) {
-    ++environment_.counters["host: started before a recovery to keep a last copy"];
+    environment_.record_exemption("hosts started to keep a last copy");
     for (const std::string& host : std::exchange(absent_hosts_, {}))
       cluster_.get_host(host).set_absent(false);
   }
@@ -337,7 +339,7 @@ bool MetadataLoss::accept_current_attachments(const proto::RecoveryReport& repor
     if (!volume.ownership.is_fenced_by_command(AttachmentId(volume.record.attachment().id()))) {
       accepted_volumes_.insert(entry.name());
     } else if (!is_data_current && !volume.is_unrecoverable) {
-      ++environment_.counters["record: unproven with a fenced attachment"];
+      environment_.record_exemption("unproven with a fenced attachment");
       cluster_.monitor.mark_unrecoverable(VolumeId(volume.record.id()));
     }
   }

@@ -110,7 +110,7 @@ bool Simulation::check_progress() {
     // A removal that was under way does not recur once the record is stable, unlike one that the
     // blocked links cause.
     if (outcome == WriteOutcome::kMemberLost) {
-      ++environment_.counters["check: write repeated after the loss of a member"];
+      environment_.record_exemption("write repeated after the loss of a member");
       if (!wait_for_stable_record(*volume)) return false;
       outcome = write_with_three_members(*volume);
     }
