@@ -382,6 +382,16 @@ TEST_P(CloneScenarioTest, FlattenKeepsConcurrentWritesAndFreesTheParent) {
   ASSERT_NO_FATAL_FAILURE(start_clone());
   get_client().flatten_volume(*volume);
   ASSERT_TRUE(cluster->run_until([&] { return volume->record.lineage().is_flattening(); }, 5s));
+  // The writes overtake the flatten's first reads of the parent.
+  const auto count_disk_reads = [&] {
+    uint64_t read_count = 0;
+    for (const auto& host : cluster->hosts)
+      read_count += host->get_device().get_disk().get_counters().read_count;
+    return read_count;
+  };
+  ASSERT_TRUE(cluster->run_until(
+      [&, initial_count = count_disk_reads()] { return count_disk_reads() > initial_count; }, 5s));
+  for (const auto& host : cluster->hosts) host->get_device().get_disk().set_hung(true);
   for (const SectorRange& window : volume->data.get_windows()) {
     for (uint64_t begin = window.begin; begin + kSectorsPerBlock <= window.end;
          begin += 3 * kSectorsPerBlock) {
@@ -390,6 +400,7 @@ TEST_P(CloneScenarioTest, FlattenKeepsConcurrentWritesAndFreesTheParent) {
       ASSERT_TRUE(simulation->run_for(100us));
     }
   }
+  for (const auto& host : cluster->hosts) host->get_device().get_disk().set_hung(false);
   ASSERT_TRUE(wait_for_flatten());
   get_client().delete_snapshot(*parent, snapshot);
   EXPECT_TRUE(wait_for_client());
