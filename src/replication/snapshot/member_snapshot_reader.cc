@@ -177,7 +177,8 @@ bool MemberSnapshotReader::is_candidate(const Source& source, const Request& req
       now < std::max(last_answer_time_, request.start_time) + HedgePolicy::kMaxWait) {
     return false;
   }
-  return true;
+  return source.start_times.empty() ||
+         2 * (now - *source.start_times.begin()) <= now - request.start_time;
 }
 
 MemberSnapshotReader::Source* MemberSnapshotReader::choose_source(const Request& request) {
