@@ -8,9 +8,10 @@
 | G151 | A clone migrated to a host that could not reach its parent. | The probe covered only the clone's members. | A preparation or a direct handover first lists one block of each ancestor, through the host's cache. |
 | G152 | Without etcd, inherited reads waited beside two online copies. | The cache reloaded the members only after all had failed. | It probes each member every 10 s, and reloads the record if one fails. A load that waits no longer delays retries. |
 
+- **A regression of that fix, from reading:** after a rollback of etcd, the reload could replace working members with an old record's. A member now stays until it fails.
 - **Cost:** a clone's preparation takes one more round trip, and an etcd read if the host has no other clone of that parent. Neither is in the pause.
   A clone whose parent is unreadable everywhere no longer migrates. `attach --force` does not probe the ancestors.
 - **Limits:** a link to the parent that fails after the preparation does not stop the switchover. The guest may already run on the destination, and a refusal
   would stop its writes too. A parent's move that precedes etcd's failure by under 10 s can be missed.
 - **Tests:** `InheritedBlocksNeedNoEtcdAfterASwitchover`, `MigrationNeedsADestinationThatReachesTheParent`,
-  `InheritedBlocksNeedNoEtcdAfterTheParentHasMoved`, `RetriesAKnownMemberWhileTheRecordIsBeingLoaded`.
+  `InheritedBlocksNeedNoEtcdAfterTheParentHasMoved`, `RetriesAKnownMemberWhileTheRecordIsBeingLoaded`, `KeepsAWorkingMemberThatARolledBackRecordLacks`.

@@ -6,4 +6,5 @@
 - **Fix:** the host's report adds the size of each zero run. A listing covers 256 chunks that have only zero ranges, and reads the rows of 16 together.
 - **Result:** the case's copy was local after 52 s with the first change, and after 26 s with both. Single runs on a busy shared machine.
 - **Still slow:** the history has one row for each discarded chunk, so a copy, `verify` and `send` take time in proportion to the discarded size. Rows that span chunks would change the stored format, and were not built.
+  With 1 TiB discarded before each of two snapshots, a `send` took 3.5 s and `verify` 17 s (one run on a shared machine). `OneListingSpansARangeThatWasDiscardedBesideASnapshot` is the expected failure.
 - **Tests:** `FillTest.CopyOfZeroedRangesCountsAsProgress` and `SnapshotTest.OneListingSpansManyChunksThatWereDiscardedTwice`.

@@ -73,15 +73,18 @@ void MemberSnapshotReader::set_record(const proto::VolumeRecord& record) {
   volume_id_ = VolumeId(record.id());
   is_deleted_ = snapshot_id_ != 0 && metadata::find_snapshot(record, snapshot_id_) == nullptr &&
                 !record.has_missing_proof();
+  // After a rollback of etcd, the record may omit the only members that work.
   const auto is_removed = [&](const auto& entry) {
-    return metadata::find_member(record, entry.first) == nullptr;
+    return metadata::find_member(record, entry.first) == nullptr &&
+           (!entry.second.is_working || entry.second.is_spare());
   };
   for (const proto::Member& member : record.members())
     sources_[ReplicaId(member.replica_id())].member = member;
   if (std::erase_if(sources_, is_removed) == 0) return;
+  const auto is_orphaned = [this](const auto& entry) { return !sources_.contains(entry.first); };
   std::vector<RequestId> interrupted_ids;
   for (auto& [id, request] : requests_) {
-    if (std::erase_if(request.attempts, is_removed) != 0) interrupted_ids.push_back(id);
+    if (std::erase_if(request.attempts, is_orphaned) != 0) interrupted_ids.push_back(id);
   }
   for (const RequestId id : interrupted_ids) continue_request(requests_.at(id));
 }
@@ -98,12 +101,14 @@ void MemberSnapshotReader::monitor_members() {
   for (auto& [id, source] : sources_) {
     if (source.is_spare()) continue;
     if (std::exchange(source.is_probed, true)) {
+      source.is_working = false;
       schedule_reload();
       continue;
     }
     *probe.mutable_replica() = metadata::make_replica_address(volume_id_, source.member);
-    const auto handle_result = [this, &is_probed = source.is_probed](const auto& response) {
-      is_probed = false;
+    const auto handle_result = [this, &source](const auto& response) {
+      source.is_probed = false;
+      source.is_working = response.ok();
       if (!response.ok()) schedule_reload();
     };
     get_channel(source).call(rpc::kReadSnapshot, probe, rpc::kNoTimeout,
@@ -227,6 +232,7 @@ void MemberSnapshotReader::send_attempts(Source& source) {
       const auto entry = requests_.find(id);
       source.state.record_reply(cost_bytes, entry != requests_.end() && response.ok(), now);
       if (response.ok()) hedge_policy_.record_latency(now - *start_time);
+      source.is_working = response.ok();
       source.start_times.erase(start_time);
       send_attempts(source);
       if (entry != requests_.end()) handle_reply(entry->second, source, response, data);

@@ -77,6 +77,7 @@ class MemberSnapshotReader final : public SnapshotReader {
     std::multiset<Instant> start_times;  // Of the attempts that were sent, and are unanswered.
     Instant avoidance_end_time = Instant::min();  // After a failure.
     bool is_probed = false;
+    bool is_working = false;  // Its last reply was a success, and no probe is overdue.
     Lifetime lifetime;
   };
 

@@ -73,6 +73,24 @@ TEST_F(MemberSnapshotReaderTest, RetriesAKnownMemberWhileTheRecordIsBeingLoaded)
   EXPECT_EQ(pending_loads.size(), 1);
 }
 
+TEST_F(MemberSnapshotReaderTest, KeepsAWorkingMemberThatARolledBackRecordLacks) {
+  add_member(proto::ROLE_FULL);
+  const proto::VolumeRecord earlier_record = record;
+  add_member(proto::ROLE_FULL);
+  reader.set_record(record);
+  server->add_handler(rpc::kReadSnapshot, [](const auto& request, rpc::Responder responder) {
+    if (request.replica().replica_id() == 2)
+      responder.reply(encode_listing({.end_block = BlockIndex(1)}));
+  });
+  reader.monitor_members();
+  scheduler.run_for(1s);
+  ASSERT_EQ(pending_loads.size(), 1);
+  pending_loads[0](earlier_record);
+  list_first_block();
+  scheduler.run_for(1s);
+  EXPECT_TRUE(result.has_value());
+}
+
 TEST_F(MemberSnapshotReaderTest, BoundsTheBytesThatAMemberHasNotAnswered) {
   add_member(proto::ROLE_FULL);
   reader.set_record(record);
