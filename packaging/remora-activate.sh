@@ -13,9 +13,11 @@ root=${DPKG_ROOT:-}
 
 # Returns 1 if a volume would wait for a host that is down, and 2 if there is no status. Replicas
 # that 0.4.1 has closed cannot prove that they are intact, so a takeover then needs every member
-# that its owner has not excluded. A running owner excludes one within 7 s.
+# that its owner has not excluded. A running owner excludes one within 7 s of its epoch's start, so
+# the epochs must stay the same for longer.
 check_cluster() {
-  for _ in $(seq 9); do
+  epochs='' stable_count=0
+  for _ in $(seq 60); do
     # Once another machine has been activated, a refusal would only prolong the guests' stall.
     report=$(timeout 10 "$root/usr/bin/remora" status --json) || {
       echo "remora-activate: this machine cannot check the cluster" >&2
@@ -24,8 +26,18 @@ check_cluster() {
     # The report is from the released 0.4.1, which shows an activated host only in this message.
     case $report in *'incompatible version'*) return 0 ;; esac
     printf %s "$report" | grep -q '"is_up": *false' || return 0
+    previous_epochs=$epochs
+    epochs=$(timeout 10 "$root/usr/bin/remora" volume list --json | grep -o '"epoch": *[0-9]*' || true)
+    if [ "$epochs" = "$previous_epochs" ]; then stable_count=$((stable_count + 1)); else stable_count=0; fi
+    [ "$stable_count" -lt 9 ] || break
     sleep 1
   done
+  if [ "$stable_count" -lt 9 ]; then
+    echo "remora-activate: a host is down, and volumes keep changing their owners. After the" \
+      "activation such a volume would wait for that host. Start the host, or start and migrate no" \
+      "VM for 10 s. Nothing was changed." >&2
+    return 1
+  fi
   printf %s "$report" | grep -qE '"code": *"volume_(owner_down|stalled)"' || return 0
   echo "remora-activate: a host is down, and a volume has no owner or is stalled. After the" \
     "activation it would wait for that host. Start the host, or run 'remora host fence' for it;" \
