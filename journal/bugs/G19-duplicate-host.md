@@ -26,3 +26,7 @@ address, so that one left in a configuration permits nothing later. A copy of th
 it has every byte that the host would have after a change of address.
 
 **More tests:** `test_duplicate_of_a_running_host_is_refused`.
+
+**After 0.5.0** every new address needs `replaced_address`, which deletes the inspection of the directories (`test_copy_of_the_disks_of_a_silent_host_is_refused`).
+The cost is one more line of configuration when a host's address changes; the error prints it. Accepting a refused connection as proof was rejected, because a renumbered
+host's old address is silent anyway. A duplicate still starts if etcd has lost the host's record and the host has not reached it since: no process that it can ask knows the name.

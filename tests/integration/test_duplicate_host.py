@@ -10,7 +10,7 @@ import pytest
 from tests.integration.test_partial_recovery import recover_metadata, replace_etcd
 from tests.integration.test_recovery import wait_until_frozen
 from tests.support.cluster import BUILD_DIRECTORY, MIB, READY_MESSAGE
-from tests.support.guest import create_filled_guest
+from tests.support.guest import create_filled_guest, run_tool
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster(nodes=3)
@@ -57,11 +57,13 @@ def test_dead_host_is_replaced_at_another_address_after_a_declaration(cluster):
         assert READY_MESSAGE in output
 
 
-def test_host_moves_to_another_address_with_its_stores(cluster):
+def test_host_moves_to_another_address_after_a_declaration(cluster):
     guest = create_filled_guest(cluster, MIB)
     cluster.kill("host1")
     config_path = Path(cluster.get_processes()["host1"]["config_path"])
-    config_path.write_text(change_listen_port(config_path.read_text()))
+    address = cluster.get_processes()["host1"]["listen_address"]
+    config_path.write_text(
+        f'replaced_address = "{address}"\n' + change_listen_port(config_path.read_text()))
     cluster.restart("host1")
     guest.write(0, MIB)
 
@@ -71,7 +73,17 @@ def test_duplicate_of_a_paused_host_is_refused(cluster):
     with run_duplicate_daemon(cluster) as output:
         cluster.run("dev resume host0")
         assert READY_MESSAGE not in output
-        assert "has none of its stores" in output
+        assert "another machine may still run there" in output
+
+
+def test_copy_of_the_disks_of_a_silent_host_is_refused(cluster):
+    create_filled_guest(cluster, MIB).volume.run("detach")
+    cluster.pause("host0")
+    copy = cluster.directory / "data/copy"
+    run_tool("cp", "-a", "--sparse=always", cluster.get_data_directory("host0"), copy)
+    with run_duplicate_daemon(cluster, extra_directories=[copy]) as output:
+        cluster.resume("host0")
+        assert "another machine may still run there" in output
 
 
 def test_duplicate_with_the_directory_of_another_host_is_refused(cluster):
@@ -79,7 +91,7 @@ def test_duplicate_with_the_directory_of_another_host_is_refused(cluster):
     cluster.kill("host0", "host2")
     with run_duplicate_daemon(
             cluster, extra_directories=[cluster.get_data_directory("host2")]) as output:
-        assert "has none of its stores" in output
+        assert "another machine may still run there" in output
 
 
 def test_duplicate_is_refused_after_the_loss_of_etcd(cluster):
