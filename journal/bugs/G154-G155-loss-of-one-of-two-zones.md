@@ -20,7 +20,8 @@ counted, and the takeover still waited. Only the test with a partition on real h
 
 **Cost.** With two zones, a guest's move to the other zone can move one spare. A spare for a second zone comes about 0.7 s later.
 
-**Remains.** The owner must live for 2 s after the third failure, to record the exclusion.
+**Remains.** The owner must live for 2 s after the third failure, to record the exclusion (the expected failure `OwnerRestartsJustAfterTheLossOfItsOtherDomains`). A shorter delay only narrows that.
+A takeover without three members needs the same change of the witnesses' quorum as the rest of L80.
 
 **Tests.** `GuestsZoneGetsThreeOfFiveSpreadMembers`, the goal of `PlannerConvergenceTest`, `test_parent_survives_the_loss_of_the_zone_of_its_clone`;
 `SpareInAnotherZoneNeedsAReportSinceTheStall`, `OwnerThatReachesOneDomainExcludesTheOtherMembers`, `test_spread_volume_restarts_after_*`.

@@ -24,3 +24,6 @@ and the planner's `CopyIntoADomainWithTwoMembers*`. The mutations are in `domain
 
 **Remains.** The domain has three members from the listing of the copy to the removal of the spare, which needs three complete copies.
 A loss of the domain in that time loses no write, but the takeover waits for the domain or a salvage.
+
+The expected failure `TakeoverSurvivesTheLossOfADomainDuringAMove` shows it. The data is safe without those three, but they are a quorum of witnesses, and
+may have stored a later record. So a fix must also change the witnesses' quorum, which owners of 0.5.0 do not obey. It has not been built.

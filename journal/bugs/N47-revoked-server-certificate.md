@@ -19,3 +19,7 @@
 The remainder is part of the contract: see the [review of the limits](../contract-limits.md).
 
 **More tests:** `test_revoked_server_executes_no_command_of_a_client_without_an_update`.
+
+**Short-lived proofs** were proposed again by a reviewer, and not built. The authority's key is offline, so the signers would be hosts. A client cannot tell a revoked
+host's signature either, so it needs several, and a placement service that reaches fewer hosts could then not even answer `status`. Clients would also have to accept a server of 0.5.0, which sends no proof, and
+a revoked server can claim to be one. The expected failure `test_client_without_an_update_refuses_a_revoked_server_certificate` shows the bug.

@@ -1,4 +1,6 @@
 // A migration into a domain that already has two members.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -35,15 +37,21 @@ class DomainScenarioTest : public IdleClusterFixture {
     }
   }
 
+  // Stops the placement service before the spare leaves.
+  void migrate_into_domain_with_two_members() {
+    ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+    ASSERT_TRUE(
+        cluster->run_until([&] { return count_members_in_destination_domain() == 3; }, 10s));
+    stop_placement();
+    ASSERT_TRUE(write_block(*destination));
+    ASSERT_TRUE(simulation->run_for(1s));
+  }
+
   Host* destination = nullptr;
 };
 
 TEST_P(DomainScenarioTest, OneDomainAcknowledgesNoWrite) {
-  ASSERT_TRUE(run_command(Command::kMigrate, *destination));
-  ASSERT_TRUE(cluster->run_until([&] { return count_members_in_destination_domain() == 3; }, 10s));
-  stop_placement();
-  ASSERT_TRUE(write_block(*destination));
-  ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_NO_FATAL_FAILURE(migrate_into_domain_with_two_members());
   partition_destination_from_other_domains();
   EXPECT_FALSE(write_block(*destination));
   get_fabric().heal_partitions();
@@ -52,11 +60,7 @@ TEST_P(DomainScenarioTest, OneDomainAcknowledgesNoWrite) {
 }
 
 TEST_P(DomainScenarioTest, OwnerThatReachesOneDomainExcludesTheOtherMembers) {
-  ASSERT_TRUE(run_command(Command::kMigrate, *destination));
-  ASSERT_TRUE(cluster->run_until([&] { return count_members_in_destination_domain() == 3; }, 10s));
-  stop_placement();
-  ASSERT_TRUE(write_block(*destination));
-  ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_NO_FATAL_FAILURE(migrate_into_domain_with_two_members());
   ASSERT_EQ(volume->record.members_size(), 2 * kCopyCount);
   partition_destination_from_other_domains();
   EXPECT_FALSE(write_block(*destination));
@@ -66,6 +70,36 @@ TEST_P(DomainScenarioTest, OwnerThatReachesOneDomainExcludesTheOtherMembers) {
   get_fabric().heal_partitions();
   start_placement();
   EXPECT_TRUE(simulation->check_recovery());
+}
+
+// Known issue L80: a seal needs all hosts but two, whatever their domains.
+TEST_P(DomainScenarioTest, TakeoverSurvivesTheLossOfADomainDuringAMove) {
+  owner = &get_owner();
+  ASSERT_NO_FATAL_FAILURE(migrate_into_domain_with_two_members());
+  for (const auto& host : cluster->hosts) {
+    if (host->get_domain() == destination->get_domain()) host->get_process().crash();
+  }
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(20s));
+  const bool is_attached = run_command(Command::kForcedAttach, *owner);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_attached) << "L80", "L80");
+  check_recovery_after_healing();
+}
+
+// Known issue G155: the owner has had no time to exclude the three members.
+TEST_P(DomainScenarioTest, OwnerRestartsJustAfterTheLossOfItsOtherDomains) {
+  ASSERT_NO_FATAL_FAILURE(migrate_into_domain_with_two_members());
+  for (const proto::Member& member : volume->record.members()) {
+    Host& host = cluster->get_host(member.host());
+    if (host.get_domain() != destination->get_domain()) host.get_process().crash();
+  }
+  destination->get_process().crash();
+  destination->start_daemon();
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(20s));
+  const bool has_read = run_request(*destination, RequestKind::kRead, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_read) << "G155", "G155");
+  check_recovery_after_healing();
 }
 
 TEST_P(DomainScenarioTest, SpareLeavesTheDomainOfAPreparedDestination) {

@@ -174,8 +174,9 @@ TEST_P(ResumedGuestTest, GuestWaitsForTheAbortCommandAfterASwitchoverOfUnknownCa
   EXPECT_FALSE(write_block(*owner));
   ASSERT_TRUE(simulation->run_for(10s));
   ASSERT_EQ(&get_owner(), destination);
+  const uint64_t write_count = get_write_count();  // The write may precede the command's reply.
   ASSERT_TRUE(run_command(Command::kAbortMigration, *owner));
-  EXPECT_TRUE(wait_for_write(20s));
+  EXPECT_TRUE(cluster->run_until([&] { return get_write_count() > write_count; }, 20s));
   EXPECT_EQ(cluster->environment.counters["guest: failed request"], 0);
 }
 
@@ -236,6 +237,7 @@ TEST_P(ResumedGuestTest, RefusedRenewalEndsTheAbort) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, ResumedGuestTest, ::testing::Range<uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(Regression, ResumedGuestTest, ::testing::Values(132));
 
 }  // namespace
 }  // namespace remora::sim

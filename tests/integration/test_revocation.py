@@ -12,6 +12,7 @@ from tests.support.deployment import create_deployment, start_cluster
 from tests.support.etcd import run_etcdctl
 from tests.support.guest import create_filled_guest, run_load, run_tool
 from tests.support.volume import Volume
+from tests.support.known_bugs import expect_bug
 from tests.support.waiting import wait_until
 
 
@@ -276,6 +277,14 @@ def test_commands_refuse_a_revoked_server_certificate(deployment):
                    Cluster(deployment.issue("client bob --role read-only"))):
         with pytest.raises(CommandError, match="the peer's certificate.* revoked"):
             caller.run("volume list")
+
+
+def test_client_without_an_update_refuses_a_revoked_server_certificate(deployment):
+    client = Cluster(deployment.issue("client alice --role read-only"))
+    revoke_running_placement_service(deployment)
+    with expect_bug("N47", pytest.fail.Exception):
+        with pytest.raises(CommandError, match="the peer's certificate.* revoked"):
+            client.run("volume list")
 
 
 def test_revoked_server_executes_no_command_of_a_client_without_an_update(deployment):
