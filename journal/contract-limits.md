@@ -30,7 +30,7 @@ It can hide one, if the new process is scraped more often than the old one was b
 | A killed keeper | Let the libvirt monitor cancel the migration. | It is one more process that can be killed, and plain QEMU has none. |
 | Forced deletions, W86 | Refuse a deletion until three hosts have stored it. | A recovery without those three has the same ambiguity. Restoring the volume loses nothing. |
 | The rest of W100 | Report a failure only after etcd has confirmed the revocation. | While etcd is silent the command would never return. "Unknown" is the true answer. |
-| The rest of L59 | Refuse while a member is silent. | Destroyed hosts are silent for ever, and `--force` declares them so. |
+| The rest of L59 | Refuse while a member is silent. | Destroyed hosts are silent for ever, and `--force` declares them so. [Fixed later](bugs/L59-deletion-destroys-unsalvaged-writes.md) on the member. |
 | The rest of L52 | Refuse an MBR without a known signature. | That file is also a complete disk with 512-byte sectors. |
 | L71 | None needed. | A formatted store is an unseen witness whether or not its label was written. |
 

@@ -15,4 +15,4 @@ deleted or being deleted. If the clone's own record is unproven, it is only omit
 so only a ban on all deletions after any partial recovery could have met that. It now skips a clone while a recovery has omitted it, if its command has not succeeded and it was never opened.
 With that change alone the seed still fails, after the second recovery.
 
-**Test.** `DeletesAnUnopenedCloneOnlyAfterTheDeletionOfItsParent`.
+**Test.** `DeletesAnUnopenedCloneOnlyAfterTheDeletionOfItsParent`; the mutations `unopened_clone_follows_its_parent` and `unopened_clone_needs_deleted_parent`.

@@ -20,7 +20,8 @@ one of those commands.
 **Rejected.** Making a forced takeover wait for three hosts. A three-host cluster whose owner has died could then not
 even be read, and that is far more common than a loss of etcd.
 
-**Remains, by reading.** An exclusion that only unseen members have stored lets a takeover seal fewer members than the
-rebuild assumes.
+**Closed by the [witnesses](../witnesses.md).** An exclusion that only unseen members had stored let a takeover seal fewer members than the
+rebuild assumed. An excluded member now stays a witness, and a seal needs a quorum of those. A recovery proves a record only if fewer than a quorum are unseen,
+so it sees the claim: `NoTakeoverIsHiddenByAnExclusionThatOnlyUnseenMembersStored`.
 
 **More tests:** `AttachmentIsUnprovenIfTheAbsentMembersSufficeForATakeover`.

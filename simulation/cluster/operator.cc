@@ -349,6 +349,12 @@ void Operator::start_domain(const MonitoredVolume& volume, StatusCallback done) 
       rpc::kAttachVolume, request, [](const proto::AttachmentInfo& /*info*/) {}, std::move(done));
 }
 
+void Operator::finish_salvage(const MonitoredVolume& volume, Sequence end_sequence) {
+  proto::VolumeRecord record = volume.record;
+  record.set_committed_sequence(end_sequence.value());
+  call_leader(rpc::kFinishSalvage, record, [](const proto::Empty& /*response*/) {});
+}
+
 void Operator::force_deletion(const MonitoredVolume& volume) {
   proto::NamedVolumeRequest request = make_request(volume);
   request.set_is_forced(true);

@@ -35,6 +35,8 @@ class Operator {
   void set_incoming_domain(std::string uuid) { incoming_domain_uuid_ = std::move(uuid); }
   // The libvirt hook's attach of a domain that starts on the volume's current attachment.
   void start_domain(const MonitoredVolume& volume, StatusCallback done);
+  // Reports a salvage that has found the writes through `end_sequence`.
+  void finish_salvage(const MonitoredVolume& volume, Sequence end_sequence);
   void force_deletion(const MonitoredVolume& volume);
   void repeat_resize(const MonitoredVolume& volume);
   void set_size(const MonitoredVolume& volume, uint64_t size_bytes);

@@ -55,6 +55,21 @@ class RecordedDeletionTest : public IdleClusterFixture {
       cluster->environment.report_violation("recorded deletion undone");
   }
 
+  // Returns how many full members remain after their hosts have returned.
+  ptrdiff_t delete_salvaged_volume(uint64_t missed_write_count) {
+    const Sequence end(volume->record.last_end());
+    const auto has_replica = [](Host* host) {
+      return !host->get_device().get_store()->get_replicas().empty();
+    };
+    run_only_hosts(unlisted_hosts);
+    simulation->get_operator().finish_salvage(*volume, end - missed_write_count);
+    EXPECT_TRUE(simulation->run_for(1s));
+    force_deletion();
+    run_only_hosts(all_hosts);
+    EXPECT_TRUE(simulation->run_for(120s));
+    return std::ranges::count_if(full_hosts, has_replica);
+  }
+
   // No simulated event depends on their order.
   std::set<Host*> all_hosts;
   std::set<Host*> full_hosts;
@@ -66,6 +81,54 @@ TEST_P(RecordedDeletionTest, OtherHostsRecordADeletionThatNoMemberAnswers) {
   ASSERT_NO_FATAL_FAILURE(force_deletion());
   ASSERT_NO_FATAL_FAILURE(recover_with_hosts(all_hosts));
   check_volume_stays_deleted();
+}
+
+TEST_P(RecordedDeletionTest, ReturningMembersKeepWritesThatASalvageHasMissed) {
+  if (delete_salvaged_volume(/*missed_write_count=*/2) != kCopyCount)
+    cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+}
+
+TEST_P(RecordedDeletionTest, ReturningMembersObeyTheDeletionOfACompletelySalvagedVolume) {
+  EXPECT_EQ(delete_salvaged_volume(/*missed_write_count=*/0), 0);
+}
+
+TEST_P(RecordedDeletionTest, VolumeThatIsDetachedOnlyInARolledBackEtcdIsNotDeleted) {
+  const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+  ASSERT_TRUE(run_command(Command::kAttach, *owner));
+  ASSERT_TRUE(simulation->run_for(2s));
+  for (Host* host : all_hosts) host->get_key_values().set_reachable(false);
+  stop_placement();
+  cluster->monitor.ignore_outdated_records();
+  restore_backup(backup);
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_FALSE(cluster->monitor.is_metadata_frozen());
+  EXPECT_FALSE(run_command(Command::kDelete, *owner));
+  if (read_volume_key().revision == 0)
+    cluster->environment.report_violation("attached volume deleted");
+}
+
+TEST_P(RecordedDeletionTest, LimitSucceedsOnlyIfEveryProofOfTheRecordShowsIt) {
+  run_only_hosts({owner, first_peer});
+  Operator& client = simulation->get_operator();
+  client.limit_volume(*volume, 1000);
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 60s));
+  if (client.get_last_status().ok())
+    cluster->environment.report_violation("a recovery can undo a successful command");
+}
+
+TEST_P(RecordedDeletionTest, DeletionSucceedsOnlyIfEveryProofOfTheRecordShowsIt) {
+  Operator& client = simulation->get_operator();
+  for (Host* host : unlisted_hosts) client.set_draining(host->get_name(), true);
+  client.set_draining(second_spare->get_name(), true);
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.members_size() == 4; }, 60s));
+  ASSERT_TRUE(simulation->run_for(10s));
+  run_only_hosts({owner, first_peer});
+  client.send_command(Command::kDelete, *volume, "");
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 60s));
+  EXPECT_EQ(read_volume_key().revision, 0);
+  if (client.get_last_status().ok())
+    cluster->environment.report_violation("a recovery can undo a successful command");
 }
 
 TEST_P(RecordedDeletionTest, ReturningMemberRecordsTheDeletion) {

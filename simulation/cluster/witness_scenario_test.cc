@@ -152,6 +152,28 @@ TEST_P(WitnessScenarioTest, ForcedAttachWaivesTwoLostStoresOfThreeAndKeepsTheGue
   check_recovery_after_healing();
 }
 
+TEST_P(WitnessScenarioTest, FenceFinishesAfterTheLossOfTwoStoresOfThree) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  crash_hosts({first_peer, second_peer});
+  for (Host* host : {first_peer, second_peer}) restart_from_snapshot(*host, {});
+  ASSERT_TRUE(simulation->run_for(5s));
+  simulation->get_operator().send_command(Command::kFence, *volume, owner->get_name());
+  EXPECT_TRUE(cluster->run_until([&] { return !has_guest(volume->record); }, 30s));
+  check_recovery_after_healing();
+}
+
+TEST_P(WitnessScenarioTest, DetachAfterTheLossOfTwoStoresOfThreeNamesTheRemedy) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  crash_hosts({first_peer, second_peer});
+  for (Host* host : {first_peer, second_peer}) restart_from_snapshot(*host, {});
+  ASSERT_TRUE(simulation->run_for(5s));
+  Operator& client = simulation->get_operator();
+  client.send_command(Command::kDetach, *volume, "");
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 60s));
+  EXPECT_NE(client.get_last_status().message().find("--force"), std::string::npos)
+      << client.get_last_status();
+}
+
 TEST_P(WitnessScenarioTest, DetachedVolumeOnThreeHostsRepairsTwoLostStoresByItself) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
   ASSERT_TRUE(run_command(Command::kDetach, *owner));
@@ -190,6 +212,22 @@ TEST_P(WitnessScenarioTest, TakeoverWaitsForExcludedWitnesses) {
   EXPECT_FALSE(is_attached);
   get_fabric().heal_partitions();
   EXPECT_TRUE(run_request(*owner, RequestKind::kRead, 20s));
+}
+
+TEST_P(WitnessScenarioTest, NoTakeoverIsHiddenByAnExclusionThatOnlyUnseenMembersStored) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  const uint64_t attachment_id = volume->record.attachment().id();
+  partition_hosts({owner, first_peer, second_peer}, {spare, second_spare});
+  ASSERT_TRUE(simulation->run_for(8s));
+  ASSERT_TRUE(get_member(*spare).is_excluded() && get_member(*second_spare).is_excluded());
+  const bool is_attached = roll_back_forced_attach({first_peer, second_peer});
+  restore_backup({});
+  get_fabric().heal_partitions();
+  ASSERT_TRUE(simulation->get_metadata_loss().run_partial_recovery(
+      {first_peer->get_name(), second_peer->get_name()}));
+  const proto::VolumeRecord rebuilt = cluster->monitor.read_record(*volume);
+  EXPECT_FALSE(is_attached && !rebuilt.has_missing_proof() &&
+               rebuilt.attachment().id() == attachment_id);
 }
 
 TEST_P(WitnessScenarioTest, TakeoverOfFourMembersInALargerClusterNeedsThree) {

@@ -32,6 +32,7 @@ proto::Inventory::Replica describe_replica(const Replica& replica) {
   state.set_commit_point(replica.get_commit_point().value());
   *state.mutable_release() = encode_release(replica.get_release());
   state.set_complete_through(replica.get_coverage().get_complete_through().value());
+  *state.mutable_tails() = ReplicaReport{.tails = replica.get_tails()}.encode().tails();
   state.set_is_promoted(replica.is_promoted());
   return state;
 }

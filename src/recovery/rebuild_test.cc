@@ -106,6 +106,40 @@ TEST_F(RebuildTest, TakesTheNewestRecordAndDeletesOnlyTheReplicasThatItOmits) {
   EXPECT_FALSE(has_tombstone(1, 1));
 }
 
+TEST_F(RebuildTest, HostsThatReturnAfterTheirRemovalProveNoEarlierRecord) {
+  add_replicas(make_record(1, 10));
+  const auto is_proven_after_removals_at = [&](Revision revision) {
+    inventories["host4"].clear_removed_hosts();
+    for (const char* name : {"host0", "host1"}) {
+      proto::RemovedHost& removal = *inventories["host4"].add_removed_hosts();
+      removal.set_name(name);
+      removal.set_revision(revision);
+    }
+    rebuild();
+    return metadata::is_data_proven(get_record(1));
+  };
+  EXPECT_TRUE(is_proven_after_removals_at(9));
+  EXPECT_FALSE(is_proven_after_removals_at(11));
+}
+
+TEST_F(RebuildTest, UndoesADeletionOnlyForWritesThatItsSalvageLacks) {
+  add_replicas(make_record(1, 10));
+  proto::VolumeDeletion& marker = *inventories["host4"].add_volume_markers();
+  marker.set_volume_id(1);
+  marker.set_revision(11);
+  const auto is_restored_after_salvage_through = [&](uint64_t sequence) {
+    proto::Tombstone tombstone;
+    tombstone.set_volume_id(1);
+    tombstone.mutable_salvaged_end()->set_sequence(sequence);
+    for (const int host_index : {0, 1, 2}) add_tombstone(etcd, host_index, 11);
+    for (auto& [key, entry] : etcd) entry.value = metadata::encode_value(tombstone);
+    rebuild();
+    return result.values.contains(metadata::get_volume_key(VolumeId(1))) && !has_tombstone(1, 0);
+  };
+  EXPECT_FALSE(is_restored_after_salvage_through(5));
+  EXPECT_TRUE(is_restored_after_salvage_through(4));
+}
+
 TEST_F(RebuildTest, IgnoresAGuestClaimWhileTheStoredRecordIsImporting) {
   proto::VersionedRecord copy = make_record(1, 10);
   proto::VolumeRecord claim = copy.record();

@@ -7,6 +7,7 @@
 #include "metadata/keys.h"
 #include "metadata/volume_records.h"
 #include "recovery/volume_deletions.h"
+#include "replication/record/copy_destruction.h"
 
 namespace remora::recovery {
 namespace {
@@ -49,6 +50,33 @@ void mark_superseded_tombstones(const proto::VersionedRecord& copy, bool is_from
   }
 }
 
+// Its host keeps such a replica, so the recovery undoes the deletion.
+bool has_unsalvaged_write(const RecoveryFacts& facts, const std::string& host,
+                          const proto::Inventory::Replica& replica) {
+  const auto found =
+      facts.tombstones.find(metadata::get_tombstone_key(host, ReplicaId(replica.id())));
+  if (found == facts.tombstones.end() || !facts.etcd.contains(found->first)) return false;
+  const auto tombstone = metadata::decode_value<proto::Tombstone>(found->second.entry);
+  return tombstone.ok() && tombstone->has_salvaged_end() &&
+         has_write_after(tombstone->salvaged_end(), replica.commit_point(), replica.tails());
+}
+
+// Returns the volumes whose tombstones it has marked as superseded.
+std::set<VolumeId> undo_deletions_of_unsalvaged_writes(RecoveryFacts& facts) {
+  std::set<VolumeId> ids;
+  for (const auto& [host, inventory] : facts.inventories) {
+    for (const proto::Inventory::Replica& replica : inventory.replicas()) {
+      if (has_unsalvaged_write(facts, host, replica)) ids.emplace(replica.volume_id());
+    }
+  }
+  for (auto& [key, tombstone] : facts.tombstones) {
+    const auto value = metadata::decode_value<proto::Tombstone>(tombstone.entry);
+    tombstone.is_superseded |=
+        value.ok() && value->has_salvaged_end() && ids.contains(VolumeId(value->volume_id()));
+  }
+  return ids;
+}
+
 void collect_volumes(RecoveryFacts& facts) {
   add_snapshot(facts.etcd, facts);
   const proto::Generation generation = find_generation(facts.etcd);
@@ -62,6 +90,7 @@ void collect_volumes(RecoveryFacts& facts) {
       mark_superseded_tombstones(replica.record(), /*is_from_replica=*/true, facts);
     }
   }
+  const std::set<VolumeId> undeleted_ids = undo_deletions_of_unsalvaged_writes(facts);
   VolumeDeletions deletions;
   deletions.add_keys(facts.etcd);
   deletions.add_keys(facts.backup);
@@ -73,6 +102,7 @@ void collect_volumes(RecoveryFacts& facts) {
     }
   }
   facts.deletions = deletions.select_final_deletions(facts.volumes);
+  for (const VolumeId id : undeleted_ids) facts.deletions.erase(id);
 }
 
 uint64_t find_last_generation(const RecoveryFacts& facts) {
@@ -132,6 +162,21 @@ std::set<std::string> find_removed_hosts(const RecoveryFacts& facts) {
   return hosts;
 }
 
+// An owner may have changed the volume without the vote of a host that was down at its removal.
+void ignore_removed_members(RecoveryFacts& facts) {
+  std::map<std::string, Revision> removal_revisions;
+  for (const proto::RemovedHost& removal : list_host_removals(facts)) {
+    Revision& revision = removal_revisions[removal.name()];
+    revision = std::max(revision, removal.revision());
+  }
+  for (const auto& [id, volume] : facts.volumes) {
+    const proto::VersionedRecord& copy = volume.get_newest_copy();
+    for (const proto::Member& member : copy.record().members()) {
+      if (copy.revision() < removal_revisions[member.host()]) facts.scope.ignore_member(member);
+    }
+  }
+}
+
 void collect_hosts(RecoveryFacts& facts) {
   for (const auto& [host, inventory] : facts.inventories) {
     facts.scope.add_inventory(host, inventory);
@@ -187,6 +232,7 @@ RecoveryFacts collect_recovery_facts(const Snapshot& etcd, const Snapshot& backu
                    find_last_volume_revision(etcd) < facts.backup_revision;
   collect_volumes(facts);
   collect_hosts(facts);
+  ignore_removed_members(facts);
   std::erase_if(facts.deletions, [&](const auto& entry) {
     return facts.volumes.contains(entry.first) &&
            has_refused_deletion(facts.scope, facts.volumes.at(entry.first), entry.second);

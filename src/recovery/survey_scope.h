@@ -14,6 +14,10 @@ class SurveyScope {
  public:
   void add_inventory(const std::string& host, const proto::Inventory& inventory);
   void add_absent_host(const std::string& host) { unsurveyed_hosts_.insert(host); }
+  // Makes it unsurveyed, even if its host has answered.
+  void ignore_member(const proto::Member& member) {
+    ignored_replica_ids_.insert(member.replica_id());
+  }
 
   // Those that are absent, or that could not read a store.
   const std::set<std::string>& get_unsurveyed_hosts() const { return unsurveyed_hosts_; }
@@ -31,7 +35,8 @@ class SurveyScope {
   }
   // True if the inventories show the newest record that `member` has stored, if any.
   bool is_surveyed(const proto::Member& member) const {
-    return has_store(member) && !has_deletion_marker(member);
+    return has_store(member) && !has_deletion_marker(member) &&
+           !ignored_replica_ids_.contains(member.replica_id());
   }
   std::set<std::string> list_unsurveyed_members(const proto::VolumeRecord& record) const;
 
@@ -50,6 +55,7 @@ class SurveyScope {
   std::set<std::string> unsurveyed_hosts_;
   std::set<uint64_t> store_ids_;
   std::set<uint64_t> deleted_replica_ids_;
+  std::set<uint64_t> ignored_replica_ids_;
 };
 
 }  // namespace remora::recovery

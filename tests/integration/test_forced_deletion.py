@@ -1,12 +1,13 @@
 """`volume delete --force` beside hosts that are silent, but not lost."""
 
+import json
 import os
 import signal
 
 import pytest
 
 from tests.integration.test_partial_recovery import list_member_hosts, recover_metadata
-from tests.integration.test_salvage import kill_hosts
+from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import create_filled_guest
 from tests.support.waiting import wait_until
@@ -49,3 +50,31 @@ def test_salvage_permits_no_deletion_of_a_write_whose_commit_no_member_knows(clu
                 guest.volume.run("delete", "--force")
         finally:
             os.kill(owner_pid, signal.SIGCONT)
+
+
+@pytest.mark.cluster(nodes=4)
+def test_write_that_a_salvage_has_missed_survives_the_deletion(cluster, tmp_path):
+    guest = create_filled_guest(cluster, MIB)
+    volume = guest.volume
+    volume.wait_until_converged()
+    survivor = max(set(list_member_hosts(volume, "full")) - {"host0"})
+    holders = sorted(set(cluster.get_host_names()) - {survivor})
+    cluster.kill(survivor)
+    guest.write()
+    kill_hosts(cluster, *holders)
+    cluster.restart(survivor)
+    wait_until(lambda: cluster.get_host(survivor)["is_up"], description="the survivor")
+    run_incomplete_salvage(volume, f"--output {tmp_path}/first.raw")
+    assert (tmp_path / "first.raw").read_bytes() != guest.expected
+    volume.run("delete", "--force")
+
+    cluster.restart(*holders)
+    wait_until(lambda: json.dumps(cluster.run("status")).count("restores that volume") == 3,
+               description="each holder to report the write")
+    recover_metadata(cluster)
+    guest.connect(volume.attach("host0", is_forced=True))
+    guest.check_content()
+    volume.run("detach")
+    volume.run("delete")
+    for host in cluster.get_host_names():
+        cluster.wait_until_empty(host)

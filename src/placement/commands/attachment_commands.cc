@@ -88,7 +88,14 @@ void AttachmentCommands::detach_with_retries(const proto::DetachVolumeRequest& r
                   done = std::move(done)](const absl::StatusOr<VersionedVolume>& volume) mutable {
       if (volume.ok() && is_detached_from_guests(volume->record))
         return done(proto::DetachVolumeResponse());
-      if (!volume.ok() || !deadline.check().ok()) return done(result);
+      if (!volume.ok() || !deadline.check().ok()) {
+        const std::string reason = reconciler_.get_wait_reason(VolumeId(record.id()));
+        const absl::Status& error = result.status();
+        return done(
+            reason.empty()
+                ? error
+                : set_message(error, fmt::format("{}; {}", std::string(error.message()), reason)));
+      }
       if (volume->record.attachment().id() != record.attachment().id()) return done(result);
       // A libvirt domain may have started on the attachment.
       const absl::Status status = choose_detach_action(request, volume->record).status();

@@ -99,7 +99,8 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
                            failed_substitute_count_ < kCopyCount;
     const std::optional<proto::Member> substitute = is_needed ? choose_substitute() : std::nullopt;
     if (!substitute) {
-      if (has_quorum()) return check_metadata();
+      if (has_quorum() && (kind_ != ChangeKind::kDeletion || is_in_every_proof()))
+        return check_metadata();
       return std::exchange(done_, {})(make_error(unconfirmed_members_.begin()->second));
     }
     called_hosts_.insert(substitute->host());
@@ -165,13 +166,22 @@ class ChangeConfirmation : public std::enable_shared_from_this<ChangeConfirmatio
     return std::ssize(hosts) >= kCopyCount && is_record_proven(volume_.record, is_confirmed);
   }
 
-  // A recovery that proves the record has then surveyed a member with the deletion.
+  // True if no recovery can prove the earlier record without a host that has confirmed the change,
+  // or if it takes the loss of three hosts.
+  bool is_in_every_proof() const {
+    return std::ssize(confirmed_hosts_) >= kCopyCount ||
+           !is_record_proven(volume_.record, [this](const proto::Member& member) {
+             return unconfirmed_members_.contains(&member);
+           });
+  }
+
+  // For a deletion, substitutes may follow.
   bool has_quorum() const {
     if (kind_ == ChangeKind::kSnapshots || kind_ == ChangeKind::kSnapshotsBase)
       return has_witness_quorum();
     return kind_ == ChangeKind::kForcedDeletion ||
            (std::ssize(confirmed_hosts_) >= kMinHostCount &&
-            (!is_deletion() || std::ssize(unconfirmed_members_) < kCopyCount));
+            (is_deletion() ? std::ssize(unconfirmed_members_) < kCopyCount : is_in_every_proof()));
   }
 
   // A recovery freezes the metadata before it takes the inventories. So if this read succeeds, they
@@ -239,11 +249,13 @@ void check_member_for_lost_snapshots(Context context, const VersionedVolume& vol
   *request.mutable_replica() = metadata::make_replica_address(VolumeId(volume.record.id()), member);
   request.set_reports_deletion(true);
   auto handle_report = [context, request, host = member.host(), revision = volume.revision,
-                        version = volume.record.snapshots_version(),
+                        version = volume.record.snapshots_version(), epoch = volume.record.epoch(),
                         done = std::move(done)](const auto& response) mutable {
     if (!response.ok()) return done(absl::IsNotFound(response.status()) ? kConfirmed : kNone);
     const bool is_deleted = response->is_deleted();
-    if (!is_deleted && response->report().snapshots_version() <= version) return done(kConfirmed);
+    if (!is_deleted && response->report().snapshots_version() <= version &&
+        response->opened_epoch() <= epoch)
+      return done(kConfirmed);
     request.clear_reports_deletion();
     request.set_required_revision(revision);
     context.monitor.call_host(host, rpc::kInspectReplica, request, kOptionalCallTimeout,
@@ -278,7 +290,8 @@ void check_for_lost_snapshots(Context context, const VersionedVolume& volume, bo
       if (!state->done) return;
       if (answer == MemberAnswer::kHasLostChange) {
         return std::exchange(state->done, {})(absl::FailedPreconditionError(
-            fmt::format("host '{}' has a change to the snapshots of volume '{}' that etcd may have "
+            fmt::format("host '{}' has a change to the snapshots or the owner of volume '{}' that "
+                        "etcd may have "
                         "lost; repeat the command, and run `remora metadata recover` if it says so",
                         host, name)));
       }

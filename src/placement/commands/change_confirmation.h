@@ -22,9 +22,9 @@ enum class ChangeKind : uint8_t {
 void confirm_change(Context context, const Lifetime& lifetime, VersionedVolume volume,
                     ChangeKind kind, StatusCallback done);
 
-// Fails with kFailedPrecondition if a member has a change to the snapshots that `volume` lacks,
-// after a rollback of etcd. Unless `is_forced`, it also fails if three members do not answer, since
-// they may have such a change. Unlike kSnapshotsBase it creates no replica.
+// Fails with kFailedPrecondition if a member has a change to the snapshots, or an epoch, that
+// `volume` lacks, after a rollback of etcd. Unless `is_forced`, it also fails if three members do
+// not answer, since they may have such a change. Unlike kSnapshotsBase it creates no replica.
 void check_for_lost_snapshots(Context context, const VersionedVolume& volume, bool is_forced,
                               StatusCallback done);
 

@@ -5,7 +5,7 @@
 
 #include "base/parallel.h"
 #include "placement/state/continuation.h"
-#include "proto/conversions.h"
+#include "replication/record/copy_destruction.h"
 
 namespace remora::placement {
 namespace {
@@ -74,13 +74,11 @@ void find_commit_above(Context context, const proto::VolumeRecord& record, uint6
 
 void find_write_above(Context context, const proto::VolumeRecord& record, uint64_t sequence,
                       Callback<void(bool)> done) {
-  const auto has_next_record = [sequence, epoch = record.opened_epoch()](const auto& tail) {
-    const auto sequences = decode_intervals<Sequence>(tail.sequences());
-    return tail.epoch() >= epoch &&
-           (!sequences.ok() || sequences->contains(Sequence(sequence + 1)));
-  };
-  const auto has_later_write = [=](const auto& report) {
-    return report.commit_point() > sequence || std::ranges::any_of(report.tails(), has_next_record);
+  proto::EpochEnd end;
+  end.set_epoch(record.opened_epoch());
+  end.set_sequence(sequence);
+  const auto has_later_write = [end](const proto::ReplicaReport& report) {
+    return has_write_after(end, report.commit_point(), report.tails());
   };
   find_report(context, record, has_later_write, std::move(done));
 }

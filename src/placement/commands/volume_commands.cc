@@ -76,6 +76,16 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   return record;
 }
 
+void add_salvaged_end(uint64_t epoch, uint64_t sequence, Transaction& transaction) {
+  for (auto& put : transaction.puts) {
+    if (!metadata::is_tombstone_key(put.key)) continue;
+    auto tombstone = *metadata::decode_value<proto::Tombstone>({put.key, put.value, 1});
+    tombstone.mutable_salvaged_end()->set_epoch(epoch);
+    tombstone.mutable_salvaged_end()->set_sequence(sequence);
+    put.value = metadata::encode_value(tombstone);
+  }
+}
+
 // Returns a callback for two checks. After the second, `done` receives the first failure.
 auto join_checks(StatusCallback done) {
   struct State {
@@ -261,11 +271,13 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
           absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
                                          record.name(), kMaxDeletionAttempts)));
     }
+    deletion.salvage.reset();
+    const auto attempt = std::make_shared<Deletion>(deletion);
     // Both checks may wait for silent hosts, so they run concurrently.
     auto delete_if_unserved = join_checks(
-        [this, current, deletion, done = std::move(done)](const absl::Status& status) mutable {
+        [this, current, attempt, done = std::move(done)](const absl::Status& status) mutable {
           if (!status.ok()) return done(status);
-          execute_deletion(*current, deletion, std::move(done));
+          execute_deletion(*current, *attempt, std::move(done));
         });
     check_for_lost_snapshots(context_, *current, deletion.is_forced, delete_if_unserved);
     const auto salvage = salvages_.find(VolumeId(record.id()));
@@ -274,10 +286,11 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
       return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
     // The silent hosts may have returned to the owner only.
     find_write_above(context_, record, salvage->second.end_sequence,
-                     [this, record, time = salvage->second.time,
+                     [this, record, attempt, last = salvage->second,
                       done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
+                       if (!has_later_commit) attempt->salvage = last;
                        check_unserved(context_, record,
-                                      has_later_commit ? std::nullopt : std::optional(time),
+                                      has_later_commit ? std::nullopt : std::optional(last.time),
                                       std::move(done));
                      });
   });
@@ -292,6 +305,8 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
   auto send_transaction = [this, deadline, id = VolumeId(volume.record.id()),
                            revision = volume.revision, deletion = std::move(deletion)](
                               Transaction transaction, EmptyCallback done) {
+    if (const std::optional<Salvage>& salvage = deletion.salvage)
+      add_salvaged_end(salvage->opened_epoch, salvage->end_sequence, transaction);
     transaction.puts.push_back({.key = metadata::kLastDeletionKey});
     transaction.puts.push_back(metadata::make_deletion_put(
         id, revision + 1, metadata::get_checked_version(deletion.last_volume.record, revision)));

@@ -61,6 +61,7 @@ class VolumeCommands {
     bool is_forced = false;
     bool requires_importing = false;
     int attempt_count = 0;
+    std::optional<Salvage> salvage{};  // If the attempt relies on one.
   };
 
   using MembersCallback = ResultCallback<std::vector<Addition>>;

@@ -136,11 +136,16 @@ void add_host(Context context, const Reconciler& reconciler, const HostView& hos
   for (const auto& replica :
        context.monitor.get_reported_state(host.name).get_retained_replicas()) {
     const VersionedVolume* volume = context.catalog.find_volume(VolumeId(replica.volume_id()));
-    if (replica.truncated_epoch() == 0 || volume == nullptr) continue;
-    add_condition(status, kWritesLost,
-                  fmt::format("it has acknowledged writes that volume {0} lacks; copy them with "
-                              "`remora volume salvage {0} --lost-writes`",
-                              volume->record.name()))
+    if (replica.truncated_epoch() == 0) continue;
+    add_condition(
+        status, kWritesLost,
+        volume == nullptr
+            ? fmt::format("it has writes that the salvage of the deleted volume {:016x} lacks; "
+                          "`remora metadata recover` restores that volume",
+                          replica.volume_id())
+            : fmt::format("it has acknowledged writes that volume {0} lacks; copy them with "
+                          "`remora volume salvage {0} --lost-writes`",
+                          volume->record.name()))
         .set_host(host.name);
   }
 }

@@ -274,6 +274,13 @@ void Member::store_settings(const proto::VolumeRecord& record, Revision revision
            metadata::has_same_snapshots(stored, record) &&
            stored.is_importing() == record.is_importing();
   };
+  if (const proto::VersionedRecord stored = load_record(replica_);
+      stored.record().opened_epoch() > record.epoch() && is_outdated_record(record, stored)) {
+    const std::string cause =
+        fmt::format("volume '{}' has lost a change of its owner", record.name());
+    context_.host.report_metadata_loss(VolumeId(record.id()), revision, cause);
+    return done(rpc::make_aborted_error(rpc::kConfirmationPending, cause));
+  }
   if (has_newer_snapshots(load_record(replica_).record(), record)) {
     context_.host.report_metadata_loss(
         VolumeId(record.id()), revision,
@@ -398,6 +405,7 @@ void Member::handle_inspect(rpc::Responder responder) {
   for (const proto::Member& member : stored.record().members()) {
     if (member.is_excluded()) response.add_excluded_replica_ids(member.replica_id());
   }
+  response.set_opened_epoch(stored.record().opened_epoch());
   *response.mutable_store_load() = describe_store_load(context_);
   reply_when_durable(std::move(response), std::move(responder));
 }

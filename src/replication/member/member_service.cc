@@ -377,6 +377,15 @@ void MemberService::handle_tombstone(ReplicaId id, const proto::Tombstone& tombs
       orphans_.add_candidate(replica);
       return done(absl::FailedPreconditionError(cause));
     }
+    if (tombstone.has_salvaged_end() &&
+        has_write_after(tombstone.salvaged_end(), replica.get_commit_point().value(),
+                        ReplicaReport{.tails = replica.get_tails()}.encode().tails())) {
+      const std::string cause =
+          fmt::format("it has writes that the salvage of deleted volume '{}' lacks", stored.name());
+      spdlog::error("keeping replica {:016x}: {}", id, cause);
+      refused_tombstones_[id] = revision;
+      return done(absl::FailedPreconditionError(cause));
+    }
   }
   if (tombstone.deletion_revision() != 0 && members_.contains(id) &&
       context_.store.get_health().ok()) {
@@ -429,8 +438,15 @@ void MemberService::fill_report(proto::HostReport& report) const {
 }
 
 OrphanCollector::Retention MemberService::get_retention(const Member& member) const {
-  return member.has_lost_writes() ? OrphanCollector::Retention::kHasLostWrites
-                                  : orphans_.get_retention(member.get_info().id);
+  const ReplicaId id = member.get_info().id;
+  const auto refused = refused_tombstones_.find(id);
+  // The recovery that has sealed the replica restores its volume.
+  const bool awaits_recovery =
+      refused != refused_tombstones_.end() &&
+      metadata::get_generation(context_.store.find_replica(id)->get_promised_epoch()) <=
+          metadata::get_generation(refused->second);
+  return member.has_lost_writes() || awaits_recovery ? OrphanCollector::Retention::kHasLostWrites
+                                                     : orphans_.get_retention(id);
 }
 
 void MemberService::report_retention(const Member& member, proto::HostReport& report) const {

@@ -71,6 +71,8 @@ class MemberService {
   MemberContext context_;
   absl::btree_map<ReplicaId, std::unique_ptr<Member>> members_;
   std::map<ReplicaId, Creation> creations_;
+  // The revision of the tombstone of each replica that has writes after its volume's salvage.
+  std::map<ReplicaId, Revision> refused_tombstones_;
   OrphanCollector orphans_;
   rpc::Server server_;
   Lifetime lifetime_;

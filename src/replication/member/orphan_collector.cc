@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "metadata/dependents.h"
 #include "metadata/keys.h"
 #include "metadata/read_transaction.h"
 #include "replication/record/stored_record.h"
@@ -137,8 +136,8 @@ void OrphanCollector::collect_deletion_proofs(Candidate& candidate) {
   auto probe_members = [this, id = candidate.info.id, stored](const auto& result) {
     if (!result.ok() || result->current.at(0).revision != 0) return;
     if (!may_be_deleted_in_etcd(stored, result->current.at(1).revision)) return;
-    // The members that have obeyed a refused tombstone may not have known of the dependents.
-    if (result->current.at(2).revision != 0 && metadata::has_dependents(stored.record())) return;
+    // The replica may refuse a tombstone that the other members have obeyed.
+    if (result->current.at(2).revision != 0) return;
     delete_if_permitted(id, stored.record(), stored.revision(), may_delete_unrecorded_replica);
   };
   host_.key_values.execute(

@@ -5,6 +5,7 @@
 
 #include "metadata/host_stores.h"
 #include "replication/record/ownership_state.h"
+#include "replication/record/record_changes.h"
 #include "replication/record/witnesses.h"
 
 namespace remora {
@@ -27,8 +28,10 @@ MemberMask WitnessQuorum::find_expected_members() const {
   const MemberMask lost = kept & links_.select([this](const MemberLink& link) {
     return link.is_reported_lost && is_possible_witness(record_, link.member);
   });
+  const bool keeps_guest =
+      has_guest(record_) && !is_host_being_fenced(record_, record_.attachment().host());
   const MemberMask waived = links_.select(
-      [this](const MemberLink& link) { return link.member.is_waived() || !has_guest(record_); });
+      [&](const MemberLink& link) { return link.member.is_waived() || !keeps_guest; });
   const bool is_loss_waived =
       host_.directory.count_hosts() == size_t{kCopyCount} && (lost & ~waived) == 0;
   const uint32_t lost_host_limit = is_loss_waived ? kCopyCount : record_.witness_quorum();

@@ -144,7 +144,7 @@ absl::Status convert_to_status(IoError error) {
     case IoError::kDeleted:
       return absl::NotFoundError("the replica was deleted");
     case IoError::kDeviceFailed:
-      return absl::InternalError("the store's device has failed");
+      return absl::UnavailableError("the store's device has failed");
     case IoError::kQueueFull:
       return absl::UnavailableError("the store's queue is full");
     case IoError::kNotOwner:

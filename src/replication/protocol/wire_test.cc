@@ -65,6 +65,10 @@ TEST(WireTest, RejectsEveryTruncationOfARecord) {
   }
 }
 
+TEST(WireTest, FailedDeviceIsUnavailable) {
+  EXPECT_TRUE(absl::IsUnavailable(convert_to_status(IoError::kDeviceFailed)));
+}
+
 TEST(WireTest, ExtentsMustDescribeANonEmptyPrefix) {
   const ReadQuery query{BlockIndex(0), 10, ReadKind::kExtents};
   const auto is_valid = [&](const std::vector<BlockExtent>& extents) {

@@ -5,6 +5,7 @@
 
 #include "metadata/generation.h"
 #include "metadata/unproven_records.h"
+#include "proto/conversions.h"
 #include "replication/record/stored_record.h"
 #include "store/contract/copy_count.h"
 
@@ -151,6 +152,16 @@ bool may_be_deleted_in_etcd(const proto::VersionedRecord& stored, Revision last_
 // one may be from a removal.
 bool may_delete_unrecorded_replica(EvidenceSpan evidence) {
   return count_hosts(evidence, &ReplicaEvidence::is_deleted) >= kCopyCount - 1;
+}
+
+bool has_write_after(const proto::EpochEnd& end, uint64_t commit_point,
+                     const google::protobuf::RepeatedPtrField<proto::EpochTail>& tails) {
+  const auto has_next_record = [&end](const proto::EpochTail& tail) {
+    const auto sequences = decode_intervals<Sequence>(tail.sequences());
+    return tail.epoch() >= end.epoch() &&
+           (!sequences.ok() || sequences->contains(Sequence(end.sequence() + 1)));
+  };
+  return commit_point > end.sequence() || std::ranges::any_of(tails, has_next_record);
 }
 
 // Only an owner's tombstone has the ends of the epochs that the replica has missed. A recovery may

@@ -10,6 +10,7 @@
 //   ... of an incomplete one     every committed write, three times
 //   deletion of a removed one    three members with all that it has completely
 //   deletion without a record    two deletion markers, after a deletion in etcd
+//   deletion after a salvage     nothing, but the replica has no later write
 //   format of a defective store  every committed write, and one or two full members
 //
 // The last threshold is lower because such a store is no longer a copy.
@@ -59,6 +60,10 @@ bool may_delete_unlisted_replica(EvidenceSpan evidence, Sequence required_sequen
 bool may_be_deleted_in_etcd(const proto::VersionedRecord& stored, Revision last_deletion_revision);
 // `evidence` is from the members of the replica's stored record.
 bool may_delete_unrecorded_replica(EvidenceSpan evidence);
+
+// True if a replica may have an acknowledged write that follows `end`, the last one of a salvage.
+bool has_write_after(const proto::EpochEnd& end, uint64_t commit_point,
+                     const google::protobuf::RepeatedPtrField<proto::EpochTail>& tails);
 
 // True if a new member of `volume` may start with the data of the replica `id`, which has
 // `tombstone`. Its committed writes must all belong to the volume's history.
