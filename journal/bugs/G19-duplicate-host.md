@@ -27,6 +27,9 @@ it has every byte that the host would have after a change of address.
 
 **More tests:** `test_duplicate_of_a_running_host_is_refused`.
 
-**After 0.5.0** every new address needs `replaced_address`, which deletes the inspection of the directories (`test_copy_of_the_disks_of_a_silent_host_is_refused`).
-The cost is one more line of configuration when a host's address changes; the error prints it. Accepting a refused connection as proof was rejected, because a renumbered
-host's old address is silent anyway. A duplicate still starts if etcd has lost the host's record and the host has not reached it since: no process that it can ask knows the name.
+**After 0.5.0** the host's stores suffice only if the old address refuses the connection, which shows that no daemon runs there. A silent address needs
+`replaced_address` (`test_copy_of_the_disks_of_a_silent_host_is_refused`). The cost is one line of configuration when a machine's IP address changes; the error prints it.
+
+The first version required it for every new address, and deleted the inspection of the directories. That stopped the tests that move a stored cluster to another
+loopback address, and so would have stopped any such script. A firewall that rejects connections still looks like a stopped daemon. A duplicate also still starts if etcd has lost the
+host's record and the host has not reached it since: no process that it can ask knows the name.

@@ -8,8 +8,8 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "io/connection_errors.h"
 #include "io/cross_thread.h"
-#include "network/connection_errors.h"
 #include "network/sockets.h"
 #include "tls/certificates.h"
 

@@ -11,7 +11,7 @@
 #include <random>
 #include <thread>
 
-#include "network/connection_errors.h"
+#include "io/connection_errors.h"
 #include "network/socket_stream.h"
 #include "network/sockets.h"
 #include "os/temporary_directory.h"

@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include "base/status_macros.h"
-#include "network/connection_errors.h"
+#include "io/connection_errors.h"
 
 namespace remora {
 namespace {

@@ -3,7 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "base/parallel.h"
+#include "io/connection_errors.h"
+#include "io/cross_thread.h"
 #include "metadata/generation_guard.h"
+#include "metadata/host_stores.h"
 #include "metadata/keys.h"
 #include "metadata/read_transaction.h"
 #include "proto/peer.pb.h"
@@ -21,9 +25,10 @@ bool is_ephemeral_port_of(std::string_view listen_address, std::string_view addr
 }  // namespace
 
 DuplicateHostCheck::DuplicateHostCheck(EventLoop& loop, Network& network, KeyValueStore& key_values,
-                                       Options options)
+                                       std::span<DataDirectory* const> directories, Options options)
     : loop_(loop),
       key_values_(key_values),
+      directories_(directories.begin(), directories.end()),
       options_(std::move(options)),
       channels_(loop, network, [this](const std::string&) { return recorded_.address(); }),
       timer_(loop) {}
@@ -60,7 +65,8 @@ void DuplicateHostCheck::read_record() {
 // A running daemon answers that it has no store with id zero.
 void DuplicateHostCheck::probe_address() {
   const auto handle_response = [this](const auto& response) {
-    if (absl::IsUnavailable(response.status())) return done_(check_replacement());
+    if (absl::IsUnavailable(response.status()))
+      return check_replacement(has_reason(response.status(), kConnectionRefused));
     done_(absl::FailedPreconditionError(
         fmt::format("host '{}' is already running at {}; stop that daemon, or give this machine "
                     "another name",
@@ -70,20 +76,48 @@ void DuplicateHostCheck::probe_address() {
       .call(rpc::kProbeReplica, proto::InspectReplicaRequest(), rpc::kNoTimeout, handle_response);
 }
 
-// The host's stores show nothing, because they may be a copy of its disks.
-absl::Status DuplicateHostCheck::check_replacement() const {
+bool DuplicateHostCheck::is_own_directory(const DataDirectory::State& state) const {
+  const DirectoryLabel& label = state.label;
+  // Releases before 0.4.1 recorded no store id.
+  if (label.store_id == StoreId()) return !state.is_empty;
+  return metadata::has_store(recorded_, label.store_id.value());
+}
+
+// The host's stores may be a copy of its disks, so they do not suffice while its address is silent.
+void DuplicateHostCheck::check_replacement(bool is_connection_refused) {
   const std::string& address = recorded_.address();
   if (address == options_.replaced_address || recorded_.store_ids().empty() ||
       is_ephemeral_port_of(options_.listen_address, address)) {
-    return absl::OkStatus();
+    return done_(absl::OkStatus());
   }
-  return absl::FailedPreconditionError(
-      fmt::format("host '{0}' is registered at {1}. That address does not answer, but another "
-                  "machine may still "
-                  "run there. Give this machine another name, or, if no daemon will return to that "
-                  "address, add "
-                  "replaced_address = \"{1}\" to the configuration",
-                  options_.host_name, address));
+  if (is_connection_refused) return inspect_directories();
+  done_(make_replacement_error("a daemon may still run there"));
+}
+
+// The first match ends the check, so a device that hangs does not delay the others.
+void DuplicateHostCheck::inspect_directories() {
+  const auto inspect_directory = [this](DataDirectory* directory, const auto& finish) {
+    auto handle_state = [this, finish](const absl::StatusOr<DataDirectory::State>& state) {
+      if (done_ && state.ok() && is_own_directory(*state))
+        std::exchange(done_, {})(absl::OkStatus());
+      finish();
+    };
+    directory->get_loop().post(
+        [directory, done = bind_to_loop(loop_, lifetime_.guard(handle_state))]() mutable {
+          directory->inspect(std::move(done));
+        });
+  };
+  run_in_parallel(directories_, inspect_directory, [this] {
+    if (done_) done_(make_replacement_error("data_directory has none of its stores"));
+  });
+}
+
+absl::Status DuplicateHostCheck::make_replacement_error(std::string_view cause) const {
+  return absl::FailedPreconditionError(fmt::format(
+      "host '{0}' is registered at {1}, which does not answer, and {2}. Give this machine another "
+      "name, or, if no daemon will return to that address, add replaced_address = \"{1}\" to the "
+      "configuration",
+      options_.host_name, recorded_.address(), cause));
 }
 
 }  // namespace remora

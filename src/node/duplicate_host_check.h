@@ -1,8 +1,11 @@
 #pragma once
 
+#include <span>
 #include <string>
+#include <vector>
 
 #include "io/key_value_store.h"
+#include "node/data_directory.h"
 #include "proto/records.pb.h"
 #include "rpc/host_channels.h"
 
@@ -18,22 +21,28 @@ class DuplicateHostCheck {
     std::string replaced_address;  // The operator states that no daemon returns there.
   };
 
-  // The references outlive this object.
-  DuplicateHostCheck(EventLoop& loop, Network& network, KeyValueStore& key_values, Options options);
+  // The references and `directories` outlive this object.
+  DuplicateHostCheck(EventLoop& loop, Network& network, KeyValueStore& key_values,
+                     std::span<DataDirectory* const> directories, Options options);
 
   // Succeeds if the host's record has this daemon's address, or none. Otherwise fails with
   // kFailedPrecondition if a daemon with the host's certificate answers at the recorded address.
-  // Silence shows nothing, so it also fails unless
-  // that address is `replaced_address`. Waits for as long as etcd is unavailable.
+  // Silence shows nothing, so it also fails unless that address is `replaced_address`, or refuses
+  // the connection while a directory has one of the host's stores. Waits for as long as etcd is
+  // unavailable.
   void start(StatusCallback done);
 
  private:
   void read_record();
   void probe_address();
-  absl::Status check_replacement() const;
+  void check_replacement(bool is_connection_refused);
+  void inspect_directories();
+  absl::Status make_replacement_error(std::string_view cause) const;
+  bool is_own_directory(const DataDirectory::State& state) const;
 
   EventLoop& loop_;
   KeyValueStore& key_values_;
+  const std::vector<DataDirectory*> directories_;
   const Options options_;
   proto::HostRecord recorded_;
   StatusCallback done_;

@@ -80,7 +80,7 @@ Node::Node(NodeThreads threads, KeyValueStore& key_values,
       key_values_(loop_, batching_store_, "host " + options_.host_name,
                   [this] { handle_metadata_disruption(); }),
       hosts_(key_values_, [this] { notify_if_ready(); }),
-      duplicate_check_(loop_, network_, batching_store_,
+      duplicate_check_(loop_, network_, batching_store_, directories,
                        {options_.host_name, options_.listen_address, options_.replaced_address}),
       stores_(
           loop_, key_values_, options_.host_name, directories, [this] { handle_store_change(); },

@@ -57,13 +57,11 @@ def test_dead_host_is_replaced_at_another_address_after_a_declaration(cluster):
         assert READY_MESSAGE in output
 
 
-def test_host_moves_to_another_address_after_a_declaration(cluster):
+def test_host_moves_to_another_address_with_its_stores(cluster):
     guest = create_filled_guest(cluster, MIB)
     cluster.kill("host1")
     config_path = Path(cluster.get_processes()["host1"]["config_path"])
-    address = cluster.get_processes()["host1"]["listen_address"]
-    config_path.write_text(
-        f'replaced_address = "{address}"\n' + change_listen_port(config_path.read_text()))
+    config_path.write_text(change_listen_port(config_path.read_text()))
     cluster.restart("host1")
     guest.write(0, MIB)
 
@@ -73,7 +71,7 @@ def test_duplicate_of_a_paused_host_is_refused(cluster):
     with run_duplicate_daemon(cluster) as output:
         cluster.run("dev resume host0")
         assert READY_MESSAGE not in output
-        assert "another machine may still run there" in output
+        assert "a daemon may still run there" in output
 
 
 def test_copy_of_the_disks_of_a_silent_host_is_refused(cluster):
@@ -83,7 +81,7 @@ def test_copy_of_the_disks_of_a_silent_host_is_refused(cluster):
     run_tool("cp", "-a", "--sparse=always", cluster.get_data_directory("host0"), copy)
     with run_duplicate_daemon(cluster, extra_directories=[copy]) as output:
         cluster.resume("host0")
-        assert "another machine may still run there" in output
+        assert "a daemon may still run there" in output
 
 
 def test_duplicate_with_the_directory_of_another_host_is_refused(cluster):
@@ -91,7 +89,7 @@ def test_duplicate_with_the_directory_of_another_host_is_refused(cluster):
     cluster.kill("host0", "host2")
     with run_duplicate_daemon(
             cluster, extra_directories=[cluster.get_data_directory("host2")]) as output:
-        assert "another machine may still run there" in output
+        assert "has none of its stores" in output
 
 
 def test_duplicate_is_refused_after_the_loss_of_etcd(cluster):
