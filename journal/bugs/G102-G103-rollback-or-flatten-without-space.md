@@ -22,3 +22,4 @@ Operations [reserve their space](../space-admission.md), a deep clone flattens i
 The tests are `test_running_flatten_keeps_its_space_from_other_work` and `test_deep_clone_starts_no_flatten_that_does_not_fit`.
 
 **Open:** in an overcommitted cluster, a growing guest can take the space of a running flatten, which cannot be cancelled.
+`test_running_flatten_keeps_its_space_from_a_growing_guest` is an expected failure.

@@ -25,3 +25,6 @@ The second is the smallest. A mistake in it returns wrong data, whereas the wait
 `test_idle_volume_is_repaired_on_the_host_of_its_retained_replica`.
 
 **Fixed in 0.5.0:** the repair [reuses the replica](../replica-reuse.md).
+
+**Open:** a replica that was removed before a metadata recovery is not reused. Its versions may belong to writes that the recovery has lost, and a fill compares only versions.
+Reuse would need a fill that compares every block's checksum. `test_repair_reuses_a_retained_replica_from_before_a_recovery` is an expected failure.

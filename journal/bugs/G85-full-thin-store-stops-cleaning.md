@@ -25,4 +25,4 @@ under its usual conditions. Blocks move only from the emptiest segment to the fu
 Reopening the partly written destination would have needed its end in the checkpoint, and would not have helped beside another writer.
 The tests are `CleaningResumesWithoutAReservedSegment` and `CleaningInPlaceSurvivesCrashes`.
 
-**Open.** A store that does not recycle (`recycle_segments = false`, or formatted before 0.4.0) still needs one segment. `OneReservedSegmentSufficesForCleaning` shows that it waits.
+**Open.** A store that does not recycle (`recycle_segments = false`, or formatted before 0.4.0) still needs one segment. `CleaningResumesWithoutAReservedSegmentOrRecycling` is an expected failure.

@@ -1,4 +1,6 @@
 // A thin store in its file system.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "store/test_store_fixture.h"
@@ -388,6 +390,14 @@ TEST_F(SmallPoolTest, CleaningResumesWithoutAReservedSegment) {
   create_garbage_without_reserved_segments();
   EXPECT_TRUE(wait_for_free_space());
   expect_resumed_store();
+}
+
+// Known issue G85: without recycling, a destination needs a whole segment.
+TEST_F(SmallPoolTest, CleaningResumesWithoutAReservedSegmentOrRecycling) {
+  options.can_recycle_segments = false;
+  create_garbage_without_reserved_segments();
+  const bool has_free_space = wait_for_free_space();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_free_space), "has_free_space");
 }
 
 TEST_F(SmallPoolTest, CleaningInPlaceSurvivesCrashes) {

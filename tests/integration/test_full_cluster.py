@@ -62,13 +62,18 @@ def test_discards_continue_after_a_burst_of_many_guests(cluster):
               for index in range(24)]
 
     def write_and_discard(guest):
-        guest.start_write(0, 8 * MIB)
-        wait_until(lambda: guest.handle.poll(0) == 0 and guest.volume.get_status()["wait_reason"],
-                   description="a full cluster")
+        """Returns True if the write waits. The earliest ones may fit."""
+        cookie = guest.start_write(0, 8 * MIB)
+        outcome = wait_until(
+            lambda: guest.handle.poll(0) == 0 and (
+                "complete" if guest.handle.aio_command_completed(cookie)
+                else guest.volume.get_status()["wait_reason"]), description="a full cluster")
         discard_range(guest, 8 * MIB, BLOCK_BYTES)
+        return outcome != "complete"
 
     with ThreadPoolExecutor(len(guests)) as executor:
-        list(executor.map(write_and_discard, guests))
+        # At most five writes fit beside `base` in 128 MiB.
+        assert sum(executor.map(write_and_discard, guests)) >= len(guests) - 5
     for guest in guests:
         discard_range(guest, 8 * MIB, BLOCK_BYTES)
     base_guest.check_content()

@@ -14,6 +14,7 @@ from tests.integration.test_space import write_until_stalled
 from tests.support.cluster import KIB, MIB, Cluster, CommandError
 from tests.support.guest import (BLOCK_BYTES, Guest, create_filled_guest, is_command_complete,
                                  run_tool)
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -171,21 +172,33 @@ def test_deep_clone_starts_no_flatten_that_does_not_fit(cluster):
     assert not cluster.run(f"volume clone {parent}@s deep")["is_flattening"]
 
 
-@pytest.mark.cluster(nodes=3, capacity="256MiB")
-def test_running_flatten_keeps_its_space_from_other_work(cluster, tmp_path):
-    """A store holds the image and one flattened clone."""
+def start_paused_flatten(cluster):
+    """Of clone `first`. A store holds the image, whose guest this returns, and one such clone."""
     guest = create_filled_guest(cluster, 80 * MIB)
     cluster.run("snapshot create db@s")
-    (tmp_path / "db.raw").write_bytes(guest.expected)
     wait_for_live_bytes(cluster, 80 * MIB)
-    for name in ("first", "second"):
-        cluster.run(f"volume clone db@s {name}")
+    cluster.run("volume clone db@s first")
     cluster.run("copies pause")
     with start_command(cluster, "volume flatten first") as process:
         try:
             wait_until(lambda: cluster.run("volume show first")["is_flattening"])
         finally:
             process.kill()
+    return guest
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_running_flatten_keeps_its_space_from_a_growing_guest(cluster):
+    start_paused_flatten(cluster)
+    write_until_stalled(Guest(Volume(cluster, "other", 256 * MIB)))
+    with expect_bug("G103", is_deterministic=False):
+        assert all(host["live_bytes"] < 160 * MIB for host in cluster.run("host list")["hosts"])
+
+
+@pytest.mark.cluster(nodes=3, capacity="256MiB")
+def test_running_flatten_keeps_its_space_from_other_work(cluster, tmp_path):
+    (tmp_path / "db.raw").write_bytes(start_paused_flatten(cluster).expected)
+    cluster.run("volume clone db@s second")
     assert_exhausted(cluster, "volume flatten second", "have reserved up to")
     cluster.restart("placement")
     wait_for_live_bytes(cluster, 80 * MIB)

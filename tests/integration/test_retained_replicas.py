@@ -8,6 +8,7 @@ from tests.integration.test_partial_recovery import list_member_hosts
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB
 from tests.support.guest import Guest, create_filled_guest
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -107,14 +108,29 @@ def test_idle_volume_is_repaired_on_the_host_of_its_retained_replica(cluster):
     assert volume.get_member(returning_host)["filled_bytes"] == 0
 
 
-@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
-def test_status_names_a_retained_replica_from_before_a_recovery_that_blocks_a_repair(cluster):
+def create_removed_replica_from_before_a_recovery(cluster):
+    """Returns the volume, the replica's host, and the host of a member, which is down."""
     volume = create_filled_guest(cluster, 125 * MIB).volume
     returning_host, lost_host = replace_remote_member(volume)
     cluster.run(f"metadata recover --lost {returning_host}")
     volume.wait_until_converged()
     cluster.kill(lost_host)
     cluster.restart(returning_host)
+    return volume, returning_host, lost_host
+
+
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
+def test_repair_reuses_a_retained_replica_from_before_a_recovery(cluster):
+    _, returning_host, _ = create_removed_replica_from_before_a_recovery(cluster)
+    wait_until(lambda: "retains a removed replica" in cluster.run_as_text("status")
+               or "reusing removed replica" in cluster.read_log(returning_host))
+    with expect_bug("G62"):
+        assert "reusing removed replica" in cluster.read_log(returning_host)
+
+
+@pytest.mark.cluster(nodes=4, replacement_delay=3, capacity="256MiB")
+def test_status_names_a_retained_replica_from_before_a_recovery_that_blocks_a_repair(cluster):
+    volume, returning_host, lost_host = create_removed_replica_from_before_a_recovery(cluster)
     expected_reason = f"{returning_host} retains a removed replica of 125 MiB"
     wait_until(lambda: expected_reason in cluster.run_as_text("status"), description="the reason")
     assert expected_reason in volume.get_status()["wait_reason"]
