@@ -346,9 +346,10 @@ bool SegmentTable::needs_recycling() const {
 
 std::optional<SegmentIndex> SegmentTable::find_recyclable_segment() const {
   if (needs_cleaning_in_place()) {
-    auto fullest = checkpointed_.lower_bound({(geometry_.segment_blocks * 31 / 32) + 1, 0});
-    if (fullest == checkpointed_.begin() || --fullest == checkpointed_.begin()) return std::nullopt;
-    return fullest->second;
+    const auto end = checkpointed_.lower_bound({(geometry_.segment_blocks * 31 / 32) + 1, 0});
+    if (end == checkpointed_.begin() || std::prev(end) == checkpointed_.begin())
+      return std::nullopt;
+    return std::prev(end)->second;
   }
   const auto found = checkpointed_.lower_bound({geometry_.segment_blocks / 8, 0});
   if (found == checkpointed_.end() || found->first > geometry_.segment_blocks * 31 / 32)
