@@ -44,7 +44,7 @@ would block all others. A timer visits every pending request once for each hedge
 | Option | Why or why not |
 |---|---|
 | Only ask them last, as the tester suggested | A spare cannot answer a range of old and new blocks, nor a listing. A trim during its read could also yield zeros. |
-| Only merge their slices, as an owner does | Slices run at the rate of repairs. A slice also does not show that its member has lost writes, nor make it load a missed snapshot. |
+| Only merge their slices, as an owner does | Each read then costs a request to every member. A slice also does not show that its member has lost writes, nor make it load a missed snapshot. |
 | Ask them last, then merge the slices of the members that have answered as outdated | Kept. A trim cancels the member's reads, and the reply says so. A spare of 0.5.0 does not, so only its slices count. |
 
 ## Knowing the members without etcd

@@ -8,7 +8,7 @@
 - **Fix:** once every reachable copy has refused a read as outdated, the owner requests the blocks as fill slices from all members. It takes each
   block's highest version, and answers when the joint coverage reaches from there to the commit point. That also serves extents and the
   merges of partial writes. Members of 0.5.0 answer such requests.
-- **Cost:** none for other reads. These ones run at the rate of repairs, and may first wait for a heartbeat.
+- **Cost:** none for other reads. These ones may first wait for a heartbeat. They ran at the rate of repairs until [P47](P47-repairs-starve-merged-reads.md).
 - **Exports and snapshots** had their own readers, which still needed one complete member. They now use the same `SliceMerger` ([G108](G106-G108-P26-second-read-path.md)).
 - **Tests:** `WritesThatOnlySparesHoldAreReadable`, `WritesThatOnlySparesHoldAreExported`, and the mutation `merged_read_needs_coverage`.
 

@@ -21,6 +21,7 @@ struct FillSource::Slice {
   size_t max_data_count = kMaxTransferBlocks;
   bool omits_data = false;
   bool accepts_damage = false;
+  bool is_guest_read = false;
   CopyThrottle::Priority priority{};
   SequenceSet noted_coverage;
   BlockIndex first_block;
@@ -138,6 +139,7 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
           std::clamp<uint64_t>(request.max_data_block_count(), kMaxTransferBlocks, kMaxSliceBlocks),
       .omits_data = request.omit_data(),
       .accepts_damage = request.accepts_damage(),
+      .is_guest_read = request.is_guest_read(),
       .priority = {.purpose = request.purpose(),
                    .is_chunk_started = first_block.value() % kBlocksPerChunk != 0,
                    .is_critical = request.is_critical()},
@@ -165,7 +167,7 @@ void FillSource::serve_slice(const proto::FillRequest& request, rpc::Responder r
 
 void FillSource::select_blocks(std::unique_ptr<Slice> slice, const BlockListing& listing) {
   slice->select_runs(listing);
-  if (slice->data_versions.empty()) return send_slice(*slice, {});
+  if (slice->data_versions.empty() || slice->is_guest_read) return read_blocks(std::move(slice));
   const uint64_t size_bytes = slice->data_versions.size() * kBlockBytes;
   const CopyThrottle::Priority priority = slice->priority;
   throttle_.acquire(size_bytes, priority,
@@ -186,15 +188,18 @@ void FillSource::read_blocks(std::unique_ptr<Slice> slice) {
         if (error != IoError::kNone) return slice->responder.fail(convert_to_status(error));
         send_slice(*slice, blocks);
       });
-  auto tracked = throttle_.track_store_request(std::move(done));
-  constexpr ReadPriority kPriority = ReadPriority::kBackground;
+  using Completion = Callback<void(IoError, const BlockData&)>;
+  Completion tracked = selection.is_guest_read
+                           ? Completion(std::move(done))
+                           : Completion(throttle_.track_store_request(std::move(done)));
+  const auto priority = selection.is_guest_read ? ReadPriority::kGuest : ReadPriority::kBackground;
   if (selection.includes_history)
-    return replica_.read_versions(selection.data_versions, kPriority, std::move(tracked));
+    return replica_.read_versions(selection.data_versions, priority, std::move(tracked));
   std::vector<BlockIndex> blocks(selection.data_versions.size());
   std::ranges::transform(selection.data_versions, blocks.begin(), &BlockVersion::block);
   if (!selection.snapshot)
-    return replica_.read_blocks(blocks, Sequence(), kPriority, std::move(tracked));
-  replica_.read_snapshot_blocks(*selection.snapshot, blocks, Sequence(), kPriority,
+    return replica_.read_blocks(blocks, Sequence(), priority, std::move(tracked));
+  replica_.read_snapshot_blocks(*selection.snapshot, blocks, Sequence(), priority,
                                 std::move(tracked));
 }
 

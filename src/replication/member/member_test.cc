@@ -66,6 +66,29 @@ TEST_P(MemberTest, TrimFailsARunningSnapshotRead) {
   EXPECT_EQ(read_block(), absl::StatusCode::kUnavailable);
 }
 
+TEST_P(MemberTest, SliceOfAGuestsReadOvertakesCriticalRepairs) {
+  write_to_sources(BlockIndex(0));
+  for (int index = 0; index < 100; ++index)
+    send_throttle.acquire(kGiB, {.purpose = proto::FILL_PURPOSE_REPAIR, .is_critical = true},
+                          [] {});
+  rpc::Channel channel(process, "host1", [this] { return open_stream(); });
+  proto::FillRequest request;
+  request.mutable_source()->set_replica_id(1);
+  request.set_end_block(1);
+  request.set_purpose(proto::FILL_PURPOSE_REPAIR);
+  std::map<bool, size_t> received_bytes;  // By `is_guest_read`.
+  for (const bool is_guest_read : {false, true}) {
+    request.set_is_guest_read(is_guest_read);
+    channel.call_with_data(rpc::kFill, request, rpc::kNoTimeout,
+                           [&, is_guest_read](const auto&, Bytes data) {
+                             received_bytes[is_guest_read] = data.size();
+                           });
+  }
+  scheduler.run_for(50ms);
+  EXPECT_EQ(received_bytes[false], 0);
+  EXPECT_EQ(received_bytes[true], kBlockBytes);
+}
+
 INSTANTIATE_TEST_SUITE_P(OneChunk, MemberTest, testing::Values(1));
 
 }  // namespace

@@ -15,6 +15,7 @@ proto::FillRequest make_request(const ReadQuery& query) {
   request.set_end_block(end_block.value());
   request.set_omit_data(query.kind != ReadKind::kData);
   request.set_purpose(proto::FILL_PURPOSE_REPAIR);
+  request.set_is_guest_read(true);
   return request;
 }
 

@@ -21,7 +21,7 @@ SliceMerger::SliceMerger(EventLoop& loop, proto::FillRequest request, Callback<v
       first_block_(request_.first_block()),
       end_block_(request_.end_block()) {}
 
-// A slice waits in its member's copy throttle, where a timeout would only add a second one.
+// A slice may wait in its member's copy throttle, where a timeout would only add a second one.
 void SliceMerger::request_slice(rpc::Channel& channel, const proto::ReplicaAddress& source) {
   const Instant now = loop_.get_time();
   Instant& next_time = next_request_times_.try_emplace(source.replica_id(), now).first->second;

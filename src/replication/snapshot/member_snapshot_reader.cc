@@ -33,6 +33,7 @@ proto::FillRequest make_slice_request(const Message& read) {
       encode_intervals(SequenceSet(Sequence(1), Sequence(read.since_sequence() + 1)));
   request.set_omit_data(read.kind() != Message::KIND_DATA);
   request.set_purpose(read.has_copy_purpose() ? read.copy_purpose() : proto::FILL_PURPOSE_REPAIR);
+  request.set_is_guest_read(!read.has_copy_purpose());
   if (read.kind() != Message::KIND_CURRENT_LISTING) request.set_snapshot(read.sequence());
   return request;
 }
