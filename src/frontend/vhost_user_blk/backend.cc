@@ -92,6 +92,7 @@ absl::Status Backend::apply_message(const Message& message) {
       return absl::OkStatus();
     case RequestType::kSetProtocolFeatures:  // Each feature only permits further messages.
     case RequestType::kSetRingError:
+    case RequestType::kSetConfig:  // From the guest. No offered feature has a writable field.
       return absl::OkStatus();
     case RequestType::kSetStatus: {
       REMORA_ASSIGN_OR_RETURN(status_, message.parse<uint64_t>());
@@ -257,8 +258,9 @@ absl::StatusOr<Backend::Outcome> Backend::stop_queue(const Message& message, Mes
   REMORA_ASSIGN_OR_RETURN(Queue* const queue, open_queue(state.queue_index));
   const uint64_t known_size_bytes =
       announced_size_bytes_ != 0 ? announced_size_bytes_ : get_size_to_announce();
+  // The keeper's device has the size that the daemon last had.
   const std::optional<uint16_t> available_index =
-      queue->try_stop(environment_.context.has_current_size() ? known_size_bytes : 0);
+      queue->try_stop(environment_.context.is_awaiting_switchover ? 0 : known_size_bytes);
   if (!available_index) return Outcome::kDeferred;
   update_guest_state();
   reply.append(RingState{state.queue_index, *available_index});

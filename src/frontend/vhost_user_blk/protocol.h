@@ -25,6 +25,7 @@ enum class RequestType : uint32_t {
   kSetRingEnable = 18,
   kSetBackendChannel = 21,
   kGetConfig = 24,
+  kSetConfig = 25,
   kGetInflightRegion = 31,
   kSetInflightRegion = 32,
   kSetStatus = 39,

@@ -1,6 +1,7 @@
 #include "frontend/vhost_user_blk/server.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
@@ -71,6 +72,19 @@ class VhostServerTest : public testing::Test {
     eventfd_t count = 0;
     eventfd_read(ring.call->get(), &count);
     return count;
+  }
+  // Returns the sizes that a new client is told after its first one.
+  std::vector<uint64_t> resume_in_new_client() {
+    client.connect(server.connect());
+    auto [channel, server_channel] = open_socket_pair().value();
+    client.send(TestClient::make_message(RequestType::kSetBackendChannel),
+                {share_descriptor(std::move(server_channel))});
+    client.read_config();
+    client.start_rings();
+    std::vector<uint64_t> announced_counts;
+    while (MessageReader().read_message(channel.get()).value())
+      announced_counts.push_back(uint64_t{client.read_config().sector_count});
+    return announced_counts;
   }
   bool is_closed() {
     server.run_iterations();
@@ -575,6 +589,20 @@ TEST_F(VhostMigrationTest, GuestThatWasResetWhileDisconnectedRunsOnlyOnItsSource
   EXPECT_THAT(starts, ElementsAre(GuestStart::kRefused, GuestStart::kAccepted));
 }
 
+// A known issue, the rest of L13.
+TEST_F(VhostMigrationTest, ResetGuestWithoutARequestIsRefused) {
+  client.disconnect();
+  server.run_iterations();
+  std::memset(client.memory.bytes.data(), 0, client.get_data_address());
+  client.discard_inflight_region();
+  client.connect(server.connect());
+  client.read_config();
+  client.request_start();
+  server.run_iterations();
+  ASSERT_EQ(starts.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starts[0], GuestStart::kRefused) << "L13", "L13");
+}
+
 TEST_F(VhostMigrationTest, GuestWhoseRingsOnlyTheKeeperHasStartedIsAccepted) {
   server.context.executes_requests = false;
   client.stop_rings();
@@ -738,25 +766,48 @@ TEST_F(VhostServerTest, AnnouncesGrowthOnceTheRingsRun) {
 }
 
 TEST_F(VhostServerTest, ChangesTheSizeTwiceOnlyForAGuestThatMissedAResizeInAnotherClient) {
-  for (const uint64_t growth_bytes : {uint64_t{0}, kMiB}) {
+  for (const uint64_t growth_bytes : {uint64_t{0}, kMiB, /*W140*/ 8191 * kSectorBytes}) {
     ASSERT_EQ(run_request(Command::kRead, 0, {{kDataAddress, 512}}), RequestStatus::kOk);
     client.stop_rings();
     device.contents.resize(device.contents.size() + growth_bytes);
-    client.connect(server.connect());
-    auto [channel, server_channel] = open_socket_pair().value();
-    client.send(TestClient::make_message(RequestType::kSetBackendChannel),
-                {share_descriptor(std::move(server_channel))});
-    const uint64_t sector_count = client.read_config().sector_count;
-    client.start_rings();
-    std::vector<uint64_t> announced_counts;
-    while (MessageReader().read_message(channel.get()).value())
-      announced_counts.push_back(uint64_t{client.read_config().sector_count});
+    const uint64_t sector_count = device.contents.size() / kSectorBytes;
+    const std::vector<uint64_t> announced_counts = resume_in_new_client();
     if (growth_bytes == 0) {
       EXPECT_THAT(announced_counts, ElementsAre());
     } else {
       EXPECT_THAT(announced_counts, ElementsAre(sector_count - 1, sector_count));
     }
   }
+}
+
+// W117
+TEST_F(VhostServerTest, GuestThatTheKeeperHasStoppedSeesALaterResize) {
+  ASSERT_EQ(run_request(Command::kRead, 0, {{kDataAddress, 512}}), RequestStatus::kOk);
+  server.context.executes_requests = false;
+  client.stop_rings();
+  server.context.executes_requests = true;
+  device.contents.resize(5 * kMiB);
+  EXPECT_THAT(resume_in_new_client(), testing::Contains(5 * kMiB / kSectorBytes));
+}
+
+// W184
+TEST_F(VhostServerTest, GuestWhoseUsedIndexHasWrappedSeesALaterResize) {
+  constexpr int kBatchSize = 128;
+  for (int count = 0; count < 1 << 16; count += kBatchSize) {
+    for (uint16_t slot = 0; slot < kBatchSize; ++slot) submit_request(slot, Command::kFlush, 0, {});
+    ASSERT_EQ(take_completed_slots().size(), kBatchSize);
+  }
+  client.stop_rings();
+  device.contents.resize(5 * kMiB);
+  EXPECT_THAT(resume_in_new_client(), testing::Contains(5 * kMiB / kSectorBytes));
+}
+
+// G112
+TEST_F(VhostServerTest, IgnoresAWriteToTheConfiguration) {
+  const ConfigRange range{offsetof(DeviceConfig, has_write_cache), /*size_bytes=*/1};
+  client.send(TestClient::make_message(RequestType::kSetConfig, range, uint8_t{1}));
+  EXPECT_EQ(run_request(Command::kRead, 0, {{kDataAddress, 512}}), RequestStatus::kOk);
+  EXPECT_EQ(uint16_t{client.read_config().has_write_cache}, 0);
 }
 
 TEST_F(VhostServerTest, InvalidMessageClosesTheConnection) {

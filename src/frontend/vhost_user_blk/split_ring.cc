@@ -15,6 +15,13 @@ constexpr uint16_t make_size_mark(uint64_t device_bytes) {
   return (1 + device_bytes % (kSizeMarkMask >> kShift)) << kShift;  // The divisor is prime.
 }
 
+constexpr uint32_t kSectorMarkFlag = uint32_t{1} << 31;  // No request writes as many bytes.
+
+// With make_size_mark(), it identifies any size below 7 PiB.
+constexpr uint32_t make_sector_mark(uint64_t device_bytes) {
+  return kSectorMarkFlag | static_cast<uint32_t>(device_bytes / kSectorBytes);
+}
+
 template <class T>
 T load_shared(T& value) {
   return std::atomic_ref(value).load(std::memory_order_acquire);
@@ -81,6 +88,8 @@ absl::Status SplitRing::check_migrated_state(std::optional<uint16_t> base_index)
 
 void SplitRing::recover_state(bool is_reconnection) {
   used_index_ = load_shared(used_header_->index);
+  // The index returns to zero after 65,536 completions, each of which has written a status byte.
+  has_completions_ = used_index_ != 0 || load_shared(used_elements_[size_ - 1].written_bytes) != 0;
   // The previous daemon may have ended inside publish_chains(). In a new record nothing is marked.
   const uint16_t uncleared_count = used_index_ - load_shared(record_.cleared_used_index);
   for (uint16_t age = 1; age <= std::min(uncleared_count, size_); ++age) {
@@ -126,16 +135,32 @@ bool SplitRing::is_intact() const {
   return load_shared(used_header_->index) == used_index_ && untaken_count <= size_;
 }
 
+uint32_t& SplitRing::get_sector_mark() const {
+  return used_elements_[get_slot(used_index_)].written_bytes;
+}
+
+void SplitRing::set_sector_mark(uint32_t value) {
+  store_shared(get_sector_mark(), value);
+  log_used_write(&get_sector_mark(), sizeof value);
+}
+
 void SplitRing::set_size_mark(uint64_t device_bytes) {
-  if (used_index_ != 0 && is_intact() && (load_shared(used_header_->flags) & kSizeMarkMask) == 0)
-    set_used_flag(make_size_mark(device_bytes), true);
+  if (!has_completions_ || !is_intact() || (load_shared(used_header_->flags) & kSizeMarkMask) != 0)
+    return;
+  set_sector_mark(make_sector_mark(device_bytes));
+  set_used_flag(make_size_mark(device_bytes), true);
 }
 
 std::optional<bool> SplitRing::take_size_mark(uint64_t device_bytes) {
-  if (used_index_ == 0) return std::nullopt;
+  if (!has_completions_) return std::nullopt;
   const uint16_t mark = load_shared(used_header_->flags) & kSizeMarkMask;
-  if (mark != 0) set_used_flag(kSizeMarkMask, false);
-  return mark != 0 && mark != make_size_mark(device_bytes);
+  if (mark == 0) return false;
+  set_used_flag(kSizeMarkMask, false);
+  const uint32_t sector_mark = load_shared(get_sector_mark());
+  const bool has_sector_mark = (sector_mark & kSectorMarkFlag) != 0;  // Version 0.5.0 sets none.
+  if (has_sector_mark) set_sector_mark(1);
+  return mark != make_size_mark(device_bytes) ||
+         (has_sector_mark && sector_mark != make_sector_mark(device_bytes));
 }
 
 void SplitRing::mark_served() {
@@ -215,6 +240,7 @@ void SplitRing::complete_chain(uint16_t head_index, uint32_t written_bytes) {
 bool SplitRing::publish_chains() {
   const uint16_t count = unpublished_heads_.size();
   if (count == 0) return false;
+  has_completions_ = true;
   const uint16_t old_index = std::exchange(used_index_, used_index_ + count);
   const uint16_t unfinished_count = available_index_ - used_index_;
   const bool is_reordered = unfinished_count > next_position_ - completed_end_position_;

@@ -25,7 +25,9 @@ namespace remora::vhost {
 // certain to read the whole log. A guest that arrives with the mark may have stale memory.
 //
 // Nor does QEMU migrate the device's size. So a stopped ring has a size mark, a hash of the size
-// that its guest was told.
+// that its guest was told. The hash has 13 bits in the flags, and 31 in the length of the next used
+// element. A driver has consumed that element unless the ring is full of unconsumed ones, and
+// block drivers ignore its length.
 class SplitRing {
  public:
   // `size` is a power of two, at most kMaxRingSize. `memory` and `record` outlive the ring.
@@ -91,6 +93,8 @@ class SplitRing {
   uint16_t get_slot(uint16_t index) const { return index & (size_ - 1); }
   uint16_t& get_available_event() const;
   bool is_intact() const;
+  uint32_t& get_sector_mark() const;
+  void set_sector_mark(uint32_t value);
   void set_log_mark();
   void set_used_flag(uint16_t flag, bool is_set);
   void store_used_field(uint16_t& field, uint16_t value);
@@ -110,7 +114,8 @@ class SplitRing {
   UsedElement* used_elements_ = nullptr;  // The same.
 
   uint16_t available_index_ = 0;
-  uint16_t used_index_ = 0;  // As published.
+  uint16_t used_index_ = 0;       // As published.
+  bool has_completions_ = false;  // Since the guest's last reset.
   // A position counts the chains that were taken earlier. Recovered chains precede all others.
   std::vector<uint64_t> positions_;  // By the index of a chain's head.
   uint64_t next_position_ = 0;
