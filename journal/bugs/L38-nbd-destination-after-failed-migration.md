@@ -25,3 +25,6 @@ would only shorten the window. `test_only_one_nbd_instance_writes_if_libvirt_run
 
 **More tests:** `test_second_migration_does_not_hide_the_end_of_the_first`,
 `test_source_does_not_write_while_its_status_file_may_be_outdated`.
+
+**Later.** libvirt before 8.5 cannot tell two migrations apart, so the hook refuses its migrations of domains with an NBD disk
+(`test_migration_from_a_libvirt_without_job_ids_is_refused`).

@@ -64,7 +64,15 @@ absl::StatusOr<LibvirtLinks::IncomingMark> classify_incoming_domain(
           "writable there, with at least 1 MiB free, and migrate again",
           attachments.owner().host(), domain.name));
     }
-    if (const uint64_t job_id = attachments.owner().domain().job_id()) source_job_id = job_id;
+    const uint64_t job_id = attachments.owner().domain().job_id();
+    if (job_id == 0 && attachments.owner().domain().is_migrating_out() &&
+        !domain.nbd_sockets.empty()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "domain {} has an NBD disk, whose migration needs libvirt 8.5 or later on host {}: its "
+          "status file has no asyncStarted, so two instances could write",
+          domain.name, attachments.owner().host()));
+    }
+    if (job_id != 0) source_job_id = job_id;
     REMORA_RETURN_IF_ERROR(check_sender_is_owner(domain, volume, attachments));
     return links.set_source_attachment_id(volume, attachments.owner().attachment_id());
   };

@@ -1,5 +1,6 @@
 #include "node/throttled_device.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/io/process.h"
@@ -21,8 +22,10 @@ class RecordingDevice final : public BlockDevice {
     offsets.push_back(offset_bytes);
     zeroing_completions.push_back(std::move(done));
   }
-  void get_extents(uint64_t /*offset_bytes*/, uint64_t /*size_bytes*/,
-                   ExtentsCompletion /*done*/) override {}
+  void get_extents(uint64_t offset_bytes, uint64_t /*size_bytes*/,
+                   ExtentsCompletion /*done*/) override {
+    offsets.push_back(offset_bytes);
+  }
   void handle_guest_event(GuestEvent /*event*/) override {}
 
   std::vector<uint64_t> offsets;
@@ -66,6 +69,13 @@ class ThrottledDeviceTest : public testing::Test {
 TEST_F(ThrottledDeviceTest, PassesRequestsAtOnceWithoutLimits) {
   submit_requests(10000, kMiB);
   EXPECT_EQ(count_started(), 10000);
+}
+
+// A known issue, the rest of A18.
+TEST_F(ThrottledDeviceTest, LimitsBlockStatusRequests) {
+  set_limits(100, 0);
+  for (int index = 0; index < 1000; ++index) throttled.get_extents(0, kGiB, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_started(), 1000) << "A18", "A18");
 }
 
 TEST_F(ThrottledDeviceTest, ExpeditedRequestsPassAtOnceAndDelayLaterOnes) {

@@ -138,6 +138,13 @@ def test_second_migration_does_not_hide_the_end_of_the_first(deployment, source)
     assert_writes_fail(destination)
 
 
+def test_migration_from_a_libvirt_without_job_ids_is_refused(deployment, volumes, source):
+    source.save_status("running", "booted", "begin3", job_id=0)
+    with pytest.raises(CommandError, match="needs libvirt 8.5"):
+        Domain(deployment, "host1").receive_migration()
+    assert get_hosts(volumes) == {("host0", None)}
+
+
 def fill_file_system(directory):
     with pytest.raises(OSError, match="No space left"):
         for index in range(100):
@@ -257,6 +264,12 @@ def test_sender_without_metadata_is_refused_unless_the_owner_migrates(deployment
     with pytest.raises(CommandError, match="names no attachment"):
         Domain(deployment, "host1").receive_migration()
     assert get_hosts(volumes) == {("host0", None)}
+
+
+def test_domain_migrates_after_its_monitor_was_killed(deployment, source):
+    kill_hook_processes(source.pid_directory)
+    with expect_bug("K31", CommandError):
+        start_migration(deployment, source)
 
 
 def test_killed_monitor_refuses_a_migration_and_delays_the_writes_of_one(deployment, source):

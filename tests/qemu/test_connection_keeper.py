@@ -12,6 +12,7 @@ from tests.qemu.disks import read_block, write_block
 from tests.qemu.test_dirty_log import Migration
 from tests.support.cluster import MIB, Cluster
 from tests.support.keeper import kill_daemon_and_keeper, list_keeper_ids, wait_for_single_keeper
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -150,7 +151,10 @@ def test_nbd_domain_pauses_at_a_crash_and_keeps_its_writes(site):
     wait_until(lambda: not site.source.is_running(), description="a pause on an I/O error")
     site.deployment.start("host0")
     site.deployment.wait_until_up("host0")
+    has_resumed = site.source.is_running()
     site.resume_after_io_error()
     site.source.wait_for_command(reader_id)
     assert read_block(site.source, "vdb") == "initial"
     assert site.source.find_io_errors() == []
+    with expect_bug("G16"):
+        assert has_resumed
