@@ -23,3 +23,5 @@ If etcd was unreachable, the release records the id before it detaches. If the p
 **What remains.** The snapshot is missed if the process was killed and not restarted, or the host fails before etcd has the id.
 
 **Tests.** The three with `memory_snapshot` in their name in `tests/qemu/test_libvirt_instances.py`.
+
+**Later.** That fix lost its id in four more ways, and was replaced: see [the proof of a save](../proof-of-a-save.md).

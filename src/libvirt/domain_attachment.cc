@@ -41,8 +41,7 @@ absl::Status check_volume_has_no_client(PlacementClient& client, const std::stri
     // A restarted daemon may still have the connection of a domain's exited QEMU.
     return {owner.is_for_domain() ? absl::StatusCode::kUnavailable
                                   : absl::StatusCode::kFailedPrecondition,
-            fmt::format("volume {} is in use by another client on host {}: connection_count={}",
-                        volume, host, owner.connection_count())};
+            describe_other_client(volume, owner)};
   }
   if (may_have_vm(owner) || (!owner.is_for_domain() && owner.domain().is_unserved())) {
     return absl::UnavailableError(fmt::format(

@@ -61,16 +61,14 @@ AttachmentIds list_linked_ids(const LibvirtLinks& links) {
   return ids;
 }
 
-AttachmentIds list_memory_snapshot_ids(const LibvirtLinks& links) {
-  AttachmentIds ids;
-  for (const std::string& volume : links.list_claimed_volumes()) {
-    if (const uint64_t id = links.get_memory_snapshot_id(volume)) ids[volume] = id;
+std::string format_linked_metadata(const LibvirtLinks& links) {
+  const AttachmentIds ids = list_linked_ids(links);
+  AttachmentIds writer_ids;
+  for (const auto& [volume, id] : ids) {
+    if (const auto writer_id = links.get_previous_writer_id(volume))
+      writer_ids[volume] = *writer_id;
   }
-  return ids;
-}
-
-absl::StatusOr<AttachmentIds> read_no_writer_ids(const AttachmentIds& /*attachment_ids*/) {
-  return AttachmentIds();
+  return format_metadata(ids, writer_ids, links.get_memory_snapshot_id());
 }
 
 }  // namespace
@@ -84,19 +82,22 @@ absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Sta
   }
 }
 
+absl::Status load_previous_writer_ids(const StartedDomain& started) {
+  const AttachmentIds ids = list_linked_ids(started.links);
+  REMORA_ASSIGN_OR_RETURN(const AttachmentIds writer_ids,
+                          read_previous_writer_ids(started.cluster_directory, ids));
+  for (const auto& [volume, writer_id] : writer_ids)
+    REMORA_RETURN_IF_ERROR(started.links.set_previous_writer_id(volume, ids.at(volume), writer_id));
+  return absl::OkStatus();
+}
+
 // Concurrent writers need no lock: the last write is followed by a comparison with the links.
-absl::Status write_metadata(const StartedDomain& started, const WriterIdReader& read_writer_ids) {
+absl::Status write_metadata(const StartedDomain& started) {
   while (true) {
-    const AttachmentIds ids = list_linked_ids(started.links);
-    const AttachmentIds snapshot_ids = list_memory_snapshot_ids(started.links);
-    REMORA_ASSIGN_OR_RETURN(const AttachmentIds writer_ids, read_writer_ids(ids));
+    const std::string element = format_linked_metadata(started.links);
     if (started.qemu.wait_for_exit(0s)) return absl::AbortedError("the domain's QEMU has exited");
-    REMORA_RETURN_IF_ERROR(started.virsh.set_metadata(
-        started.domain.uuid, format_metadata(ids, writer_ids, snapshot_ids)));
-    if (list_linked_ids(started.links) == ids &&
-        list_memory_snapshot_ids(started.links) == snapshot_ids) {
-      return absl::OkStatus();
-    }
+    REMORA_RETURN_IF_ERROR(started.virsh.set_metadata(started.domain.uuid, element));
+    if (format_linked_metadata(started.links) == element) return absl::OkStatus();
   }
 }
 
@@ -160,8 +161,7 @@ absl::Status follow_domain_start(const StartedDomain& started) {
     has_source |= started.links.get_source_attachment_id(volume) != 0;
   }
   if (has_source) {
-    REMORA_RETURN_IF_ERROR(
-        retry_until_exit(qemu, [&] { return write_metadata(started, read_no_writer_ids); }));
+    REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, [&] { return write_metadata(started); }));
     bool has_nbd_guest_run = false;
     const auto complete_volumes = [&] {
       if (!has_nbd_guest_run && !domain.nbd_sockets.empty())
@@ -172,14 +172,8 @@ absl::Status follow_domain_start(const StartedDomain& started) {
     REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, complete_volumes, /*max_delay=*/1s));
   }
   const auto write_writer_ids = [&]() -> absl::Status {
-    absl::Status read_status;
-    REMORA_RETURN_IF_ERROR(write_metadata(
-        started, [&](const AttachmentIds& linked_ids) -> absl::StatusOr<AttachmentIds> {
-          auto writer_ids = read_previous_writer_ids(started.cluster_directory, linked_ids);
-          read_status = writer_ids.status();
-          if (has_source) return writer_ids;
-          return writer_ids.value_or(AttachmentIds());
-        }));
+    absl::Status read_status = load_previous_writer_ids(started);
+    if (read_status.ok() || !has_source) REMORA_RETURN_IF_ERROR(write_metadata(started));
     return read_status;
   };
   REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, write_writer_ids));

@@ -24,11 +24,10 @@ struct StartedDomain {
 absl::Status retry_until_exit(const Process& qemu, const std::function<absl::Status()>& attempt,
                               Duration max_delay = 10s);
 
-using WriterIdReader = std::function<absl::StatusOr<AttachmentIds>(const AttachmentIds&)>;
-
-// Names the attachments of all linked volumes in the domain's metadata, with their previous
-// writers.
-absl::Status write_metadata(const StartedDomain& started, const WriterIdReader& read_writer_ids);
+// Stores the previous writer of each linked volume with its links.
+absl::Status load_previous_writer_ids(const StartedDomain& started);
+// Names the attachments of all linked volumes in the domain's metadata, with the stored writers.
+absl::Status write_metadata(const StartedDomain& started);
 
 // Fails with kUnavailable while the source of the domain's migration may keep or regain a volume,
 // which ends when that source confirms its exit, or the domain writes. Records that in the claims.

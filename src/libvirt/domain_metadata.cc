@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "libvirt/guest_exit.h"
+#include "libvirt/local_save_proofs.h"
 #include "metadata/writer_ids.h"
 
 namespace remora::libvirt {
@@ -38,6 +39,13 @@ absl::Status make_restore_error(const std::string& cause) {
       "skip_restore_check='yes'/> the hook's element in <metadata>; with any other content, the "
       "guest then corrupts its file systems",
       cause, kMetadataNamespace));
+}
+
+absl::Status make_unproven_save_error(const LibvirtDomain& domain, const std::string& volume) {
+  return make_restore_error(fmt::format(
+      "the saved state of domain {} may be older than volume {}: it is a memory snapshot, or the "
+      "hook has no record that its instance ended in this save",
+      domain.name, volume));
 }
 
 }  // namespace
@@ -98,28 +106,28 @@ AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_di
   return ids;
 }
 
-uint64_t get_saved_writer_id(const LibvirtDomain& domain, const std::string& volume) {
-  if (!domain.attachment_ids.contains(volume)) return 0;
-  const auto& snapshot_ids = domain.memory_snapshot_ids;
-  return metadata::get_writer_id(domain.attachment_ids.at(volume),
-                                 snapshot_ids.contains(volume) ? snapshot_ids.at(volume) : 0);
+std::set<uint64_t> list_saved_writer_ids(const std::filesystem::path& cluster_directory,
+                                         const LibvirtDomain& domain, const std::string& volume) {
+  if (!domain.attachment_ids.contains(volume)) return {};
+  const uint64_t attachment_id = domain.attachment_ids.at(volume);
+  const uint64_t writer_id = metadata::get_writer_id(attachment_id, domain.memory_snapshot_id);
+  if (!has_local_save_proof(cluster_directory, volume, writer_id)) return {writer_id};
+  return {writer_id, attachment_id};
 }
 
 absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,
-                                          const proto::VolumeAttachments& attachments) {
+                                          const proto::VolumeAttachments& attachments,
+                                          const std::set<uint64_t>& saved_writer_ids) {
   // With a migration id, the metadata is still that of the migration's source.
   const bool has_id = domain.attachment_ids.contains(volume) && domain.migration_id.empty();
   const uint64_t id = has_id ? domain.attachment_ids.at(volume) : 0;
   if (attachments.has_owner()) {
     if (attachments.owner().attachment_id() == id) {
-      if (metadata::get_writer_id(id, attachments.owner().memory_snapshot_id()) ==
-          get_saved_writer_id(domain, volume)) {
+      if (saved_writer_ids.contains(
+              metadata::get_writer_id(id, attachments.owner().memory_snapshot_id()))) {
         return absl::OkStatus();
       }
-      return make_restore_error(
-          fmt::format("the saved state of domain {} may be older than volume {}: its instance "
-                      "has run after a memory snapshot",
-                      domain.name, volume));
+      return make_unproven_save_error(domain, volume);
     }
     return absl::FailedPreconditionError(fmt::format(
         "volume {} is attached to host {}; it must be detached before domain {} is restored",
@@ -134,7 +142,7 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
                     volume, domain.name));
   }
   const uint64_t writer_id = attachments.last_writer_id();
-  if (has_id && writer_id == get_saved_writer_id(domain, volume)) return absl::OkStatus();
+  if (has_id && saved_writer_ids.contains(writer_id)) return absl::OkStatus();
   if (!domain.previous_writer_ids.contains(volume)) {
     return make_restore_error(fmt::format(
         "the saved state of domain {} may be older than volume {}: its metadata names no writer",
@@ -142,6 +150,7 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
   }
   if (get_last_write_id(attachments) == domain.previous_writer_ids.at(volume))
     return absl::OkStatus();
+  if (has_id && writer_id == id) return make_unproven_save_error(domain, volume);
   return make_restore_error(fmt::format(
       "the saved state of domain {} is older than volume {}: last_writer_id={:#x} differs from "
       "attachment_id={:#x}, so another instance has written, or this one after a memory snapshot",

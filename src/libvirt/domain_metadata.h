@@ -19,10 +19,13 @@ absl::Status check_sender_is_owner(const LibvirtDomain& domain, const std::strin
 // metadata that the sender has received may be one migration old, and must not become older.
 AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_directory,
                                          const LibvirtDomain& domain);
-// Returns the metadata::get_writer_id() of the instance that `domain` describes, or zero.
-uint64_t get_saved_writer_id(const LibvirtDomain& domain, const std::string& volume);
-// Fails if the volume may have been written since the saved state that `domain` is from.
+// Returns the last writers of `volume` whose writes all precede the saved state that `domain` is
+// from. See metadata::get_writer_id().
+std::set<uint64_t> list_saved_writer_ids(const std::filesystem::path& cluster_directory,
+                                         const LibvirtDomain& domain, const std::string& volume);
+// Fails if the volume may have been written since that state.
 absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,
-                                          const proto::VolumeAttachments& attachments);
+                                          const proto::VolumeAttachments& attachments,
+                                          const std::set<uint64_t>& saved_writer_ids);
 
 }  // namespace remora::libvirt

@@ -20,7 +20,6 @@ void load_claim(GuestExit& guest_exit, const LibvirtLinks& links, const std::str
   guest_exit.set_attachment_ids(volume, links.get_attachment_id(volume),
                                 links.get_source_attachment_id(volume),
                                 links.is_source_excluded(volume));
-  guest_exit.set_memory_snapshot_id(volume, links.get_memory_snapshot_id(volume));
 }
 
 absl::Status release_with_retries(GuestExit& guest_exit, const std::set<std::string>& volumes) {

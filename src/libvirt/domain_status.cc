@@ -46,6 +46,12 @@ OutgoingPhase get_outgoing_phase(pugi::xml_node status) {
   return is_first_run ? kNeverPaused : kMayHaveResumed;
 }
 
+DomainJob get_job(pugi::xml_node job) {
+  if (has_value(job, "async", {"snapshot"})) return DomainJob::kSnapshot;
+  if (has_value(job, "async", {"save"})) return DomainJob::kSave;
+  return has_value(job, "async", {"", "none"}) ? DomainJob::kNone : DomainJob::kOther;
+}
+
 }  // namespace
 
 std::string get_status_path(const std::string& pid_directory, const std::string& domain_name) {
@@ -61,10 +67,9 @@ absl::StatusOr<DomainStatus> parse_domain_status(const std::string& status_xml) 
   return DomainStatus{
       .incoming_phase = get_incoming_phase(status),
       .outgoing = {get_outgoing_phase(status), job.attribute("asyncStarted").as_ullong()},
-      .has_snapshot_job = has_value(job, "async", {"snapshot"}),
+      .job = get_job(job),
       .is_unpaused = has_value(status, "state", {"running"}) &&
-                     has_value(status, "reason", {"unpaused"}) &&
-                     has_value(job, "async", {"", "none"})};
+                     has_value(status, "reason", {"unpaused"}) && get_job(job) == DomainJob::kNone};
 }
 
 absl::Status log_kill_reason(const std::string& domain_name, const std::string& volume,

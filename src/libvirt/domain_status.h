@@ -18,10 +18,12 @@ enum class IncomingPhase : char {
   kNone = 'n',            // The domain has arrived, or did not migrate here.
 };
 
+enum class DomainJob : char { kNone, kSnapshot, kSave, kOther };  // libvirt's asynchronous job.
+
 struct DomainStatus {
   IncomingPhase incoming_phase;
   OutgoingStatus outgoing;
-  bool has_snapshot_job = false;
+  DomainJob job = DomainJob::kNone;
   bool is_unpaused = false;  // It runs without a job after a pause, as after a memory snapshot.
 };
 

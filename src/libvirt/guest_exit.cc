@@ -26,6 +26,11 @@ bool may_have_vm(const Entry& entry) {
          (!entry.host().empty() && !(entry.has_connection_count() && entry.has_domain()));
 }
 
+std::string describe_other_client(const std::string& volume, const Entry& owner) {
+  return fmt::format("volume {} is in use by another client on host {}: connection_count={}",
+                     volume, owner.host(), owner.connection_count());
+}
+
 absl::Status complete_migration(PlacementClient& client, const std::string& volume,
                                 const std::string& host, uint64_t attachment_id) {
   proto::MigrateVolumeRequest request;
@@ -50,23 +55,6 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
   proto::NamedVolumeRequest request;
   request.set_name(volume);
   return client.call_idempotent(rpc::kListAttachments, request);
-}
-
-absl::Status record_memory_snapshot(PlacementClient& client, const std::string& volume,
-                                    const std::string& host, const std::string& domain_uuid,
-                                    uint64_t snapshot_id) {
-  const auto attachments = list_attachments(client, volume);
-  if (!attachments.ok())
-    return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
-  const Entry& owner = attachments->owner();
-  if (owner.host() != host || !owner.is_for_domain() || owner.memory_snapshot_id() == snapshot_id)
-    return absl::OkStatus();
-  proto::AttachVolumeRequest request;
-  request.set_name(volume);
-  request.set_host(host);
-  request.mutable_vm()->set_uuid(domain_uuid);
-  request.mutable_vm()->set_memory_snapshot_id(snapshot_id);
-  return client.call_once(rpc::kAttachVolume, request).status();
 }
 
 absl::Status end_attachment(PlacementClient& client, const std::string& volume,
@@ -95,7 +83,13 @@ absl::Status GuestExit::resolve_migrations(const std::set<std::string>& volumes)
                                      const std::string& volume) -> absl::Status {
     REMORA_RETURN_IF_ERROR(states_.at(volume).attachments.status());
     const proto::VolumeAttachments& attachments = *states_.at(volume).attachments;
-    if (has_vm(attachments.owner())) return absl::OkStatus();
+    const Entry& owner = attachments.owner();
+    // A start that adopted this attachment would write with the id of the stopped instance.
+    if (owner.host() == host_ && owner.is_for_domain() && !owner.domain().is_running() &&
+        owner.connection_count() > 0) {
+      return absl::UnavailableError(describe_other_client(volume, owner));
+    }
+    if (has_vm(owner)) return absl::OkStatus();
     if (attachments.owner().host() == host_) return resolve_own_attachment(client, volume);
     const Entry& destination = attachments.destination();
     if (destination.host() == host_ || !may_have_vm(destination)) return absl::OkStatus();
@@ -183,13 +177,22 @@ absl::Status GuestExit::release_volume(PlacementClient& client, const std::strin
   if (attachments.has_destination() && awaits_destination) {
     return absl::UnavailableError("the destination's VM may be reconnecting");
   }
-  if (state.memory_snapshot_id != 0) {
-    REMORA_RETURN_IF_ERROR(
-        record_memory_snapshot(client, volume, host_, domain_uuid_, state.memory_snapshot_id));
-  }
+  REMORA_RETURN_IF_ERROR(record_save(client, volume));
   REMORA_RETURN_IF_ERROR(end_attachment(client, volume, host_, state.attachment_id));
   // The source may have aborted the migration since the listing; the detach then changed nothing.
   return detach_from_unusable_host(client, volume);
+}
+
+absl::Status GuestExit::record_save(PlacementClient& client, const std::string& volume) const {
+  const Entry& owner = states_.at(volume).attachments->owner();
+  if (saved_snapshot_id_ == 0 || owner.memory_snapshot_id() == saved_snapshot_id_)
+    return absl::OkStatus();
+  proto::AttachVolumeRequest request;
+  request.set_name(volume);
+  request.set_host(host_);
+  request.mutable_vm()->set_uuid(domain_uuid_);
+  request.mutable_vm()->set_memory_snapshot_id(saved_snapshot_id_);
+  return client.call_once(rpc::kAttachVolume, request).status();
 }
 
 absl::StatusOr<bool> GuestExit::pass_to_vm_host(PlacementClient& client,

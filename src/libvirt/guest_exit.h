@@ -20,16 +20,14 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
 bool is_attachment(const proto::VolumeAttachments::Entry& entry, uint64_t attachment_id);
 // False if the entry is absent, and true if its host has not answered.
 bool may_have_vm(const proto::VolumeAttachments::Entry& entry);
+std::string describe_other_client(const std::string& volume,
+                                  const proto::VolumeAttachments::Entry& owner);
 // Fails unless the attachment on `host` is prepared, or is the owner.
 absl::Status complete_migration(PlacementClient& client, const std::string& volume,
                                 const std::string& host, uint64_t attachment_id);
 // Aborts the migration to `attachment_id`. Does nothing if that attachment has ended.
 absl::Status cancel_migration(PlacementClient& client, const std::string& volume,
                               uint64_t attachment_id);
-// Records `snapshot_id` in the domain's attachment. Does nothing if `host` has none any more.
-absl::Status record_memory_snapshot(PlacementClient& client, const std::string& volume,
-                                    const std::string& host, const std::string& domain_uuid,
-                                    uint64_t snapshot_id);
 // Leaves any other attachment alone. `domain_uuid` authorizes a detach from another host.
 absl::Status end_attachment(PlacementClient& client, const std::string& volume,
                             const std::string& host, uint64_t attachment_id,
@@ -61,10 +59,8 @@ class GuestExit {
     states_[volume].excluded_source_id = is_source_excluded ? source_id : 0;
   }
 
-  // The release records `id` before a detach, since the snapshot's watcher may have failed to.
-  void set_memory_snapshot_id(const std::string& volume, uint64_t id) {
-    states_[volume].memory_snapshot_id = id;
-  }
+  // The instance has ended in a save with this id, which the release records before a detach.
+  void set_saved_snapshot_id(uint64_t id) { saved_snapshot_id_ = id; }
 
   // Ends every attachment of `volumes` on this host:
   //
@@ -89,7 +85,6 @@ class GuestExit {
     uint64_t attachment_id = 0;
     uint64_t source_attachment_id = 0;
     uint64_t excluded_source_id = 0;
-    uint64_t memory_snapshot_id = 0;
     uint64_t recipient_attachment_id = 0;  // This object has tried to pass the volume to it.
   };
 
@@ -102,6 +97,7 @@ class GuestExit {
   absl::Status return_to_source(PlacementClient& client, const std::string& volume,
                                 const proto::VolumeAttachments::Entry& source,
                                 const proto::VolumeAttachments::Entry& destination);
+  absl::Status record_save(PlacementClient& client, const std::string& volume) const;
   absl::Status resolve_own_attachment(PlacementClient& client, const std::string& volume);
   absl::Status detach_from_unusable_host(PlacementClient& client, const std::string& volume) const;
 
@@ -109,7 +105,8 @@ class GuestExit {
   const std::string host_;
   const std::string domain_uuid_;
   std::map<std::string, VolumeState> states_;  // Each thread changes only its volume's entry.
-  bool has_written_ = false;                   // This host, to any volume, since it migrated here.
+  uint64_t saved_snapshot_id_ = 0;
+  bool has_written_ = false;  // This host, to any volume, since it migrated here.
 };
 
 }  // namespace remora::libvirt

@@ -7,7 +7,6 @@
 
 #include "libvirt/domain_attachment.h"
 #include "libvirt/domain_follower.h"
-#include "libvirt/domain_metadata.h"
 #include "libvirt/domain_monitor.h"
 #include "libvirt/domain_release.h"
 #include "libvirt/hook_user.h"
@@ -29,7 +28,8 @@ Deadline get_retry_deadline() { return Deadline::clock::now() + kRetryTimeout; }
 // While the source of a migration may regain a volume, the set of volumes must stay the same.
 absl::Status check_domain_is_not_migrating(const StartedDomain& started) {
   REMORA_ASSIGN_OR_RETURN(const auto status, started.virsh.get_domain_status(started.domain.name));
-  if (status.incoming_phase != IncomingPhase::kNone ||
+  // A domain that was restored in the paused state looks like an incoming one, but has no job.
+  if ((status.incoming_phase != IncomingPhase::kNone && status.job != DomainJob::kNone) ||
       status.outgoing.phase == OutgoingPhase::kMigrating ||
       status.outgoing.phase == OutgoingPhase::kSwitchingOver) {
     return absl::UnavailableError(fmt::format("domain {} is migrating", started.domain.name));
@@ -168,16 +168,16 @@ absl::StatusOr<bool> change_running_domain(const fs::path& cluster_directory,
   const LibvirtLinks links(arguments.link_directory, domain.uuid, pid_path);
   const StartedDomain started{cluster_directory, host, domain, links, *qemu, virsh};
   REMORA_RETURN_IF_ERROR(run_with_lock(started, arguments, change_volume));
+  const std::string status_path = get_status_path(arguments.pid_directory, domain.name);
+  REMORA_ASSIGN_OR_RETURN(const bool has_new_id, assign_memory_snapshot_id(links, status_path));
   // Outside the lock, because `virsh` blocks while libvirt runs `release`.
   REMORA_RETURN_IF_ERROR(retry_transient_errors(get_retry_deadline(), [&] {
-    return write_metadata(started, [&](const AttachmentIds& ids) {
-      return read_previous_writer_ids(cluster_directory, ids);
-    });
+    REMORA_RETURN_IF_ERROR(load_previous_writer_ids(started));
+    return write_metadata(started);
   }));
   REMORA_RETURN_IF_ERROR(run_with_lock(started, arguments, start_missing_monitor));
-  REMORA_RETURN_IF_ERROR(
-      start_snapshot_watcher({cluster_directory, host, domain, links, *qemu, watcher_virsh},
-                             get_status_path(arguments.pid_directory, domain.name)));
+  REMORA_RETURN_IF_ERROR(start_snapshot_watcher(
+      {cluster_directory, host, domain, links, *qemu, watcher_virsh}, status_path, has_new_id));
   return true;
 }
 

@@ -18,10 +18,12 @@
 #include "libvirt/incoming_migration.h"
 #include "libvirt/libvirt_links.h"
 #include "libvirt/libvirt_xml.h"
+#include "libvirt/local_save_proofs.h"
 #include "libvirt/mirror_watcher.h"
 #include "libvirt/parallel_volumes.h"
 #include "libvirt/snapshot_watcher.h"
 #include "libvirt/start_watcher.h"
+#include "metadata/writer_ids.h"
 
 namespace remora::libvirt {
 namespace {
@@ -42,14 +44,11 @@ absl::Status check_saved_domain(const fs::path& cluster_directory, const Libvirt
   for (const std::string& volume : domain.volumes) writers[volume] = {};
   const auto check_volume = [&](PlacementClient& client,
                                 const std::string& volume) -> absl::Status {
-    const uint64_t unrecorded_id = links.get_pending_memory_snapshot_id(volume);
-    REMORA_ASSIGN_OR_RETURN(auto attachments, list_attachments(client, volume));
-    if (unrecorded_id != 0 && attachments.has_owner())
-      attachments.mutable_owner()->set_memory_snapshot_id(unrecorded_id);
-    writers.at(volume) = {attachments.last_writer_id()};
-    if (domain.attachment_ids.contains(volume))
-      writers.at(volume).insert(get_saved_writer_id(domain, volume));
-    return check_saved_state_is_current(domain, volume, attachments);
+    REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
+    const auto saved_writer_ids = list_saved_writer_ids(cluster_directory, domain, volume);
+    writers.at(volume) = saved_writer_ids;
+    writers.at(volume).insert(attachments.last_writer_id());
+    return check_saved_state_is_current(domain, volume, attachments, saved_writer_ids);
   };
   REMORA_RETURN_IF_ERROR(retry_transient_errors(Deadline::clock::now() + start_timeout, [&] {
     return run_for_each_volume(cluster_directory, domain.volumes, check_volume);
@@ -167,13 +166,25 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
   links.remove_incoming_mark();
   links.remove_restore_mark();
   links.wait_for_hot_plug();
+  const bool is_saved = links.take_save_proof(domain.memory_snapshot_id);
   const std::set<std::string> volumes = links.list_claimed_volumes();
   if (volumes.empty()) return absl::OkStatus();
   const auto host = load_host_name(cluster_directory);
-  if (host.ok())
-    return release_claimed_volumes({cluster_directory, *host, domain.uuid}, links, volumes);
-  for (const std::string& volume : volumes) links.remove_claim(volume);
-  return host.status();
+  if (!host.ok()) {
+    for (const std::string& volume : volumes) links.remove_claim(volume);
+    return host.status();
+  }
+  GuestExit guest_exit(cluster_directory, *host, domain.uuid);
+  if (is_saved) {
+    guest_exit.set_saved_snapshot_id(domain.memory_snapshot_id);
+    for (const std::string& volume : volumes) {
+      const uint64_t writer_id =
+          metadata::get_writer_id(links.get_attachment_id(volume), domain.memory_snapshot_id);
+      // A failed device must not prevent the release, which records the proof too.
+      write_local_save_proof(cluster_directory, volume, writer_id).IgnoreError();
+    }
+  }
+  return release_claimed_volumes(std::move(guest_exit), links, volumes);
 }
 
 // One for each background process, so that none waits for a virsh command of another. A proxy's
@@ -206,6 +217,8 @@ absl::Status start_background_processes(const fs::path& cluster_directory,
           ? check_started_domain(domain, links, qemu, *proxies.watcher)
           : restart_storage_watcher(domain, links, qemu.process, *proxies.watcher));
   proxies.watcher.reset();
+  const std::string status_path = get_status_path(arguments.pid_directory, domain.name);
+  REMORA_ASSIGN_OR_RETURN(const bool has_new_id, assign_memory_snapshot_id(links, status_path));
   REMORA_RETURN_IF_ERROR(start_background_process([&] {
     follow_domain_start({cluster_directory, host, domain, links, qemu.process, *proxies.follower})
         .IgnoreError();
@@ -213,9 +226,9 @@ absl::Status start_background_processes(const fs::path& cluster_directory,
   proxies.follower.reset();
   // A domain that is saved before the follower has set its metadata needs the restore override.
   if (!qemu.is_incoming) std::this_thread::sleep_for(kFollowerStartDelay);
-  const std::string status_path = get_status_path(arguments.pid_directory, domain.name);
   REMORA_RETURN_IF_ERROR(start_snapshot_watcher(
-      {cluster_directory, host, domain, links, qemu.process, *proxies.snapshots}, status_path));
+      {cluster_directory, host, domain, links, qemu.process, *proxies.snapshots}, status_path,
+      has_new_id));
   proxies.snapshots.reset();
   return start_domain_monitor(domain, links, status_path, qemu.process, *proxies.monitor);
 }
@@ -241,7 +254,6 @@ absl::Status dispatch_operation(const fs::path& cluster_directory,
   return record_domain(cluster_directory, domain, links, arguments.start_timeout);
 }
 
-// Returns the XML that libvirt must use instead of its own, or an empty string.
 }  // namespace
 
 absl::StatusOr<std::string> run_libvirt_hook(const fs::path& cluster_directory,

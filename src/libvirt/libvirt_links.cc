@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr const char* kClaimFileName = "domain";
 constexpr const char* kSourceFileName = "source";
 constexpr const char* kExcludedSourceFileName = "excluded";
-constexpr const char* kSnapshotFileName = "snapshot";
+constexpr const char* kPreviousWriterFileName = "previous";
 constexpr const char* kNoSourceMark = "no source";
 
 // QEMU's user must be able to follow the links. The daemon checks who connects.
@@ -83,7 +83,7 @@ absl::Status LibvirtLinks::create_claim(const std::string& volume) const {
 
 absl::Status LibvirtLinks::link_sockets(const std::string& volume,
                                         const proto::AttachmentInfo& attachment) const {
-  fs::remove(directory_ / volume / kSnapshotFileName);  // Of an instance without a release.
+  fs::remove(directory_ / volume / kPreviousWriterFileName);  // Of an instance without a release.
   REMORA_RETURN_IF_ERROR(replace_link(directory_ / volume / kNbdLinkName,
                                       get_nbd_socket(attachment.nbd_uri()), pid_path_));
   return replace_link(directory_ / volume / kVhostUserLinkName, attachment.vhost_user_socket(),
@@ -121,20 +121,17 @@ bool LibvirtLinks::is_source_excluded(const std::string& volume) const {
   return id.ok() && parse_attachment_id(*id) == get_source_attachment_id(volume);
 }
 
-absl::Status LibvirtLinks::set_memory_snapshot_id(const std::string& volume, uint64_t id) const {
+absl::Status LibvirtLinks::set_previous_writer_id(const std::string& volume, uint64_t attachment_id,
+                                                  uint64_t writer_id) const {
   REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(directory_));
-  if (get_attachment_id(volume) == 0) return absl::OkStatus();
-  return replace_file(directory_ / volume / kSnapshotFileName, fmt::format("{:016x}", id), 0600);
+  if (get_attachment_id(volume) != attachment_id) return absl::OkStatus();
+  return replace_file(directory_ / volume / kPreviousWriterFileName,
+                      fmt::format("{:016x}", writer_id), 0600);
 }
 
-uint64_t LibvirtLinks::get_memory_snapshot_id(const std::string& volume) const {
-  return parse_attachment_id(read_file(directory_ / volume / kSnapshotFileName).value_or(""));
-}
-
-std::optional<FileDescriptor> LibvirtLinks::try_lock_claim(const std::string& volume) const {
-  auto directory = open_file(directory_ / volume, O_RDONLY);
-  if (!directory.ok() || flock(directory->get(), LOCK_EX | LOCK_NB) != 0) return std::nullopt;
-  return *std::move(directory);
+std::optional<uint64_t> LibvirtLinks::get_previous_writer_id(const std::string& volume) const {
+  const auto id = read_file(directory_ / volume / kPreviousWriterFileName);
+  return id.ok() ? std::optional(parse_attachment_id(*id)) : std::nullopt;
 }
 
 absl::Status LibvirtLinks::check_pid_path(const std::string& volume) const {
@@ -218,15 +215,13 @@ fs::path LibvirtLinks::get_hot_plug_path() const {
 }
 
 absl::Status LibvirtLinks::mark_pending_release(const std::string& volume) const {
-  return create_file(get_release_path(volume),
-                     fmt::format("{}/{:016x}", release_id_, get_memory_snapshot_id(volume)));
+  return create_file(get_release_path(volume), release_id_);
 }
 
 std::optional<FileDescriptor> LibvirtLinks::lock_pending_release(const std::string& volume) const {
   auto lock = lock_file(get_release_path(volume));
-  if (!lock.ok() || !read_file(get_release_path(volume)).value_or("").starts_with(release_id_)) {
+  if (!lock.ok() || read_file(get_release_path(volume)).value_or("") != release_id_)
     return std::nullopt;
-  }
   return *std::move(lock);
 }
 
@@ -234,13 +229,49 @@ void LibvirtLinks::remove_pending_release(const std::string& volume) const {
   fs::remove(get_release_path(volume));
 }
 
-uint64_t LibvirtLinks::get_pending_memory_snapshot_id(const std::string& volume) const {
-  const fs::path mark = read_file(get_release_path(volume)).value_or("");
-  return mark.has_parent_path() ? parse_attachment_id(mark) : 0;
-}
-
 fs::path LibvirtLinks::get_release_path(const std::string& volume) const {
   return directory_ / (".release-" + volume);
+}
+
+absl::Status LibvirtLinks::set_memory_snapshot_id(uint64_t id) const {
+  REMORA_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(directory_));
+  return replace_file(get_snapshot_id_path(), fmt::format("{:016x}", id), 0600);
+}
+
+uint64_t LibvirtLinks::get_memory_snapshot_id() const {
+  return parse_attachment_id(read_file(get_snapshot_id_path()).value_or(""));
+}
+
+absl::StatusOr<std::optional<FileDescriptor>> LibvirtLinks::try_lock_save_proof() const {
+  REMORA_ASSIGN_OR_RETURN(auto file,
+                          open_file(get_save_proof_path(), O_WRONLY | O_CREAT | O_TRUNC));
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return std::nullopt;
+  return file;
+}
+
+absl::Status LibvirtLinks::write_save_proof(const FileDescriptor& file,
+                                            uint64_t snapshot_id) const {
+  return write_content(file, get_save_proof_path(), std::to_string(snapshot_id));
+}
+
+bool LibvirtLinks::take_save_proof(uint64_t snapshot_id) const {
+  constexpr Duration kWatcherExitTimeout = 5s;
+  // With another id, the watcher may be waiting for libvirt, which waits for this hook.
+  const bool has_proof =
+      snapshot_id != 0 && snapshot_id == get_memory_snapshot_id() &&
+      wait_until_unlocked(get_save_proof_path(), kWatcherExitTimeout).ok() &&
+      read_file(get_save_proof_path()).value_or("") == std::to_string(snapshot_id);
+  fs::remove(get_snapshot_id_path());
+  fs::remove(get_save_proof_path());
+  return has_proof;
+}
+
+fs::path LibvirtLinks::get_snapshot_id_path() const {
+  return directory_ / (".snapshot-" + domain_uuid_);
+}
+
+fs::path LibvirtLinks::get_save_proof_path() const {
+  return directory_ / (".saved-" + domain_uuid_);
 }
 
 absl::Status LibvirtLinks::mark_incoming(IncomingMark mark) const {

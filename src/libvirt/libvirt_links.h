@@ -5,7 +5,9 @@
 //   DIRECTORY/VOLUME/vhost-user    the same path on every host
 //   DIRECTORY/VOLUME/source      the id of the attachment from which the domain migrated here
 //   DIRECTORY/VOLUME/excluded    that id, once the source has exited or its memory is stale
-//   DIRECTORY/VOLUME/snapshot    the attachment's memory_snapshot_id, which etcd may lack
+//   DIRECTORY/VOLUME/previous    the attachment's LibvirtDomain::previous_writer_ids entry
+//   DIRECTORY/.snapshot-UUID     the domain's memory_snapshot_id
+//   DIRECTORY/.saved-UUID        locked by the snapshot watcher, which leaves a save's id in it
 //   DIRECTORY/.incoming-UUID     the domain is arriving by migration
 //   DIRECTORY/.restore-UUID      the volumes' writers that the domain's `restore` has accepted
 //   DIRECTORY/.hot-plug-UUID     locked while the running domain gains or loses a volume
@@ -56,11 +58,10 @@ class LibvirtLinks {
   absl::Status mark_source_excluded(const std::string& volume, uint64_t source_id) const;
   // False if the domain did not migrate here with the volume.
   bool is_source_excluded(const std::string& volume) const;
-  // See snapshot_watcher.h. The setter does nothing without this domain's links.
-  absl::Status set_memory_snapshot_id(const std::string& volume, uint64_t id) const;
-  uint64_t get_memory_snapshot_id(const std::string& volume) const;
-  // For the process that sets that id. Returns nothing if another one has the lock.
-  std::optional<FileDescriptor> try_lock_claim(const std::string& volume) const;
+  // The setter does nothing unless the volume's links name `attachment_id`.
+  absl::Status set_previous_writer_id(const std::string& volume, uint64_t attachment_id,
+                                      uint64_t writer_id) const;
+  std::optional<uint64_t> get_previous_writer_id(const std::string& volume) const;
   // Fails if the volume's sockets are reserved with another pid file than this object's.
   absl::Status check_pid_path(const std::string& volume) const;
   // For linked volumes: see get_incoming_list_path(). A single volume needs no list.
@@ -86,8 +87,16 @@ class LibvirtLinks {
   // Returns nothing unless the volume still has the mark that this object made.
   std::optional<FileDescriptor> lock_pending_release(const std::string& volume) const;
   void remove_pending_release(const std::string& volume) const;
-  // Returns the memory snapshot id that the volume's pending release will record, or zero.
-  uint64_t get_pending_memory_snapshot_id(const std::string& volume) const;
+
+  // See snapshot_watcher.h. The id is zero unless it was set.
+  absl::Status set_memory_snapshot_id(uint64_t id) const;
+  uint64_t get_memory_snapshot_id() const;
+  // For the watcher. Returns nothing if another one has the lock.
+  absl::StatusOr<std::optional<FileDescriptor>> try_lock_save_proof() const;
+  absl::Status write_save_proof(const FileDescriptor& file, uint64_t snapshot_id) const;
+  // For `release`. Returns whether the instance has ended in a save whose metadata has
+  // `snapshot_id`, which may wait for the watcher's exit. Also removes the domain's id.
+  bool take_save_proof(uint64_t snapshot_id) const;
 
   enum class IncomingMark : uint8_t { kAbsent, kWithSource, kWithoutSource };
   absl::Status mark_incoming(IncomingMark mark) const;
@@ -106,6 +115,8 @@ class LibvirtLinks {
   std::filesystem::path get_mark_path() const;
   std::filesystem::path get_restore_mark_path() const;
   std::filesystem::path get_hot_plug_path() const;
+  std::filesystem::path get_snapshot_id_path() const;
+  std::filesystem::path get_save_proof_path() const;
   std::filesystem::path get_release_path(const std::string& volume) const;
   absl::Status create_claim(const std::string& volume) const;
 

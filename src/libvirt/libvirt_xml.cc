@@ -97,8 +97,7 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
     domain.migration_id = entry.node().attribute("migration_id").value();
     if (const pugi::xml_attribute writer_id = entry.node().attribute("previous_writer_id"))
       domain.previous_writer_ids[volume] = writer_id.as_ullong();
-    if (const pugi::xml_attribute snapshot_id = entry.node().attribute("memory_snapshot_id"))
-      domain.memory_snapshot_ids[volume] = snapshot_id.as_ullong();
+    domain.memory_snapshot_id = entry.node().attribute("memory_snapshot_id").as_ullong();
   }
   domain.skips_restore_check =
       !document.select_nodes(make_metadata_query("[@skip_restore_check='yes']").c_str()).empty();
@@ -106,15 +105,14 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
 }
 
 std::string format_metadata(const AttachmentIds& attachment_ids,
-                            const AttachmentIds& previous_writer_ids,
-                            const AttachmentIds& memory_snapshot_ids) {
+                            const AttachmentIds& previous_writer_ids, uint64_t memory_snapshot_id) {
   std::string elements;
   for (const auto& [volume, id] : attachment_ids) {
     elements += fmt::format("<attachment volume='{}' id='{:#x}'", volume, id);
     if (previous_writer_ids.contains(volume))
       elements += fmt::format(" previous_writer_id='{:#x}'", previous_writer_ids.at(volume));
-    if (memory_snapshot_ids.contains(volume))
-      elements += fmt::format(" memory_snapshot_id='{:#x}'", memory_snapshot_ids.at(volume));
+    if (memory_snapshot_id != 0)
+      elements += fmt::format(" memory_snapshot_id='{:#x}'", memory_snapshot_id);
     elements += "/>";
   }
   return "<attachments>" + elements + "</attachments>";

@@ -30,9 +30,9 @@ struct LibvirtDomain {
   // Also from the metadata: each volume's last writer when that attachment became its owner, XOR
   // the sequence of its last write, XOR the volume's id.
   AttachmentIds previous_writer_ids;
-  AttachmentIds memory_snapshot_ids;  // Also from the metadata. See snapshot_watcher.h.
-  std::string migration_id;           // From the `migrate` hook that last changed the metadata.
-  bool skips_restore_check = false;   // An operator has set this attribute of the metadata.
+  uint64_t memory_snapshot_id = 0;   // Also from the metadata. See snapshot_watcher.h.
+  std::string migration_id;          // From the `migrate` hook that last changed the metadata.
+  bool skips_restore_check = false;  // An operator has set this attribute of the metadata.
 };
 
 bool is_uuid(const std::string& text);
@@ -44,7 +44,7 @@ absl::StatusOr<LibvirtDomain> parse_libvirt_domain(const std::string& xml,
 // Returns the element for `virsh metadata`, which adds kMetadataNamespace.
 std::string format_metadata(const AttachmentIds& attachment_ids,
                             const AttachmentIds& previous_writer_ids,
-                            const AttachmentIds& memory_snapshot_ids = {});
+                            uint64_t memory_snapshot_id = 0);
 // Each takes a domain's XML, and returns the changed XML, or an empty string if there is no change.
 std::string remove_metadata(const std::string& xml);
 std::string remove_previous_writer_ids(const std::string& xml);

@@ -5,10 +5,8 @@
 #include <random>
 #include <tuple>
 
+#include "base/status_macros.h"
 #include "libvirt/background_process.h"
-#include "libvirt/domain_metadata.h"
-#include "libvirt/guest_exit.h"
-#include "libvirt/parallel_volumes.h"
 
 namespace remora::libvirt {
 namespace {
@@ -21,6 +19,9 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kPollInterval = 20ms;
 // Between two polls that are further apart, a snapshot may have begun and ended.
 constexpr Duration kMaxPollGap = 3 * kPollInterval;
+// After a longer gap, the id changes whatever libvirt's state is, even if that prevents the restore
+// of a save that has begun.
+constexpr Duration kMaxPollGapBeforeSave = 5s;
 
 // libvirt replaces the file at each change.
 auto get_file_version(const fs::path& path) {
@@ -29,69 +30,75 @@ auto get_file_version(const fs::path& path) {
   return std::tuple(attributes.st_ino, attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec);
 }
 
-std::set<std::string> list_linked_volumes(const LibvirtLinks& links, const AttachmentIds& ids) {
-  std::set<std::string> volumes;
-  for (const auto& [volume, id] : ids) {
-    if (links.get_attachment_id(volume) == id) volumes.insert(volume);
-  }
-  return volumes;
-}
-
-// The metadata changes last, and libvirt delays that until the snapshot has ended. So no image of
-// an earlier or concurrent snapshot has the new id.
-absl::Status outdate_images(const StartedDomain& started, const AttachmentIds& ids) {
+absl::Status replace_snapshot_id(const LibvirtLinks& links) {
   std::random_device device;
-  const uint64_t snapshot_id = std::uniform_int_distribution<uint64_t>(1)(device);
-  const auto record_id = [&](PlacementClient& client, const std::string& volume) {
-    REMORA_RETURN_IF_ERROR(started.links.set_memory_snapshot_id(volume, snapshot_id));
-    return record_memory_snapshot(client, volume, started.host, started.domain.uuid, snapshot_id);
-  };
-  REMORA_RETURN_IF_ERROR(retry_until_exit(started.qemu, [&] {
-    return run_for_each_volume(started.cluster_directory, list_linked_volumes(started.links, ids),
-                               record_id);
-  }));
-  return retry_until_exit(started.qemu, [&] {
-    return write_metadata(started, [&](const AttachmentIds& linked_ids) {
-      return read_previous_writer_ids(started.cluster_directory, linked_ids);
-    });
-  });
+  return links.set_memory_snapshot_id(std::uniform_int_distribution<uint64_t>(1)(device));
 }
 
-void watch_snapshots(const StartedDomain& started, const fs::path& status_path) {
-  AttachmentIds ids;
-  std::vector<FileDescriptor> locks;
-  for (const std::string& volume : started.links.list_claimed_volumes()) {
-    if (auto lock = started.links.try_lock_claim(volume)) {
-      ids[volume] = started.links.get_attachment_id(volume);
-      locks.push_back(*std::move(lock));
-    }
-  }
+// Returns the domain's id if its last job was a save, and otherwise zero. A new id reaches the
+// metadata only after the snapshot's job, so no image of a snapshot has it.
+absl::StatusOr<uint64_t> watch_snapshots(const StartedDomain& started, const fs::path& status_path,
+                                         bool has_new_id) {
   decltype(get_file_version(status_path)) version;
-  Clock::time_point poll_time;  // Nothing is known about the time before the first poll.
-  while (!ids.empty() && !started.qemu.wait_for_exit(kPollInterval)) {
+  // An older id may be in the image of a snapshot that no process has seen.
+  Clock::time_point poll_time = Clock::now() - (has_new_id ? 0s : kMaxPollGapBeforeSave);
+  Duration max_gap = kMaxPollGap;
+  bool has_missed_change = false;
+  bool needs_metadata = false;
+  uint64_t saved_id = 0;
+  for (bool has_exited = false; !has_exited;) {
+    has_exited = started.qemu.wait_for_exit(kPollInterval);
     const Clock::time_point previous_poll_time = std::exchange(poll_time, Clock::now());
     const auto previous_version = std::exchange(version, get_file_version(status_path));
     if (version == previous_version) continue;
     const auto status = started.virsh.get_domain_status(started.domain.name);
-    if (!status.ok() || list_linked_volumes(started.links, ids).empty()) return;
-    const bool has_gap = Clock::now() - previous_poll_time > kMaxPollGap;
-    if (!status->has_snapshot_job && !(status->is_unpaused && has_gap)) continue;
-    if (!outdate_images(started, ids).ok()) return;
-    // That has changed the file too, which must cause a read but not count as a gap.
-    version = get_file_version(status_path);
-    poll_time = Clock::now();
-    if (const auto next = started.virsh.get_domain_status(started.domain.name);
-        next.ok() && next->has_snapshot_job) {
-      version = {};
+    const Duration gap = Clock::now() - previous_poll_time;
+    if (!status.ok())
+      return started.qemu.wait_for_exit(0s) && gap <= kMaxPollGapBeforeSave ? saved_id : 0;
+    // Each snapshot pauses the domain, which writes again only after it is unpaused.
+    has_missed_change |= gap > std::exchange(max_gap, kMaxPollGap);
+    if (status->outgoing.phase == OutgoingPhase::kNeverPaused) has_missed_change = false;
+    if (status->job == DomainJob::kSnapshot ||
+        (has_missed_change && (status->is_unpaused || gap > kMaxPollGapBeforeSave))) {
+      if (started.qemu.wait_for_exit(0s)) return 0;  // The id may be the next instance's.
+      REMORA_RETURN_IF_ERROR(replace_snapshot_id(started.links));
+      has_missed_change = false;
+      needs_metadata = true;
     }
+    if (status->job == DomainJob::kSave) {
+      saved_id = started.links.get_memory_snapshot_id();
+    } else if (!started.qemu.wait_for_exit(0s)) {
+      saved_id = 0;
+    }
+    if (!needs_metadata || status->job != DomainJob::kNone) continue;
+    REMORA_RETURN_IF_ERROR(retry_until_exit(started.qemu, [&] { return write_metadata(started); }));
+    needs_metadata = false;
+    // That has changed the file too, which must cause a read but not count as a short gap.
+    version = {};
+    max_gap = kMaxPollGapBeforeSave;
   }
+  return saved_id;
 }
 
 }  // namespace
 
-absl::Status start_snapshot_watcher(const StartedDomain& started, const fs::path& status_path) {
-  if (std::error_code ignored; !fs::exists(status_path, ignored)) return absl::OkStatus();
-  return start_background_process([&] { watch_snapshots(started, status_path); });
+absl::StatusOr<bool> assign_memory_snapshot_id(const LibvirtLinks& links,
+                                               const fs::path& status_path) {
+  std::error_code ignored;
+  if (links.get_memory_snapshot_id() != 0 || !fs::exists(status_path, ignored)) return false;
+  REMORA_RETURN_IF_ERROR(replace_snapshot_id(links));
+  return true;
+}
+
+absl::Status start_snapshot_watcher(const StartedDomain& started, const fs::path& status_path,
+                                    bool has_new_id) {
+  if (started.links.get_memory_snapshot_id() == 0) return absl::OkStatus();
+  REMORA_ASSIGN_OR_RETURN(const auto proof_file, started.links.try_lock_save_proof());
+  if (!proof_file) return absl::OkStatus();
+  return start_background_process([&] {
+    if (const uint64_t id = watch_snapshots(started, status_path, has_new_id).value_or(0))
+      started.links.write_save_proof(*proof_file, id).IgnoreError();
+  });
 }
 
 }  // namespace remora::libvirt

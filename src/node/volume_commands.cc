@@ -56,7 +56,7 @@ StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMach
     if (recorded.uuid() != vm.uuid())
       return owner->get_closer().record_vm(vm, command, std::move(done));
     if (vm.memory_snapshot_id() == 0) return done(status);
-    // A repeated attach has no token. This swap can only make the hook refuse an image.
+    // A repeated attach has no token. With another attachment's id, this one matches no image.
     recorded.set_memory_snapshot_id(vm.memory_snapshot_id());
     owner->get_closer().record_vm(recorded, {}, std::move(done));
   };
@@ -163,7 +163,15 @@ void VolumeCommands::claim_volume(const proto::HostAttachRequest& request,
                                   rpc::Responder responder) {
   Attachment* attachment = find_live_attachment(volume.record.attachment());
   const CommandContext command = get_command_context(host_, request);
-  const bool is_new = attachment == nullptr ||
+  const bool is_left_by_domain = attachment != nullptr && !request.has_vm() &&
+                                 !request.is_internal() &&
+                                 is_left_by_stopped_domain(volume.record.attachment());
+  if (is_left_by_domain && !request.is_forced()) {
+    return responder.fail(absl::FailedPreconditionError(fmt::format(
+        "volume {} is still attached to host {} for domain {}, which has stopped; detach it first",
+        volume.record.name(), host_.host_name, volume.record.attachment().vm().name())));
+  }
+  const bool is_new = attachment == nullptr || is_left_by_domain ||
                       attachment->get_identity().is_internal() != request.is_internal() ||
                       attachment->get_identity().transfer_id() != request.transfer_id();
   const bool is_memory_snapshot = request.vm().memory_snapshot_id() != 0;
@@ -393,6 +401,13 @@ Owner* VolumeCommands::find_owner(VolumeId volume, rpc::Responder& responder) {
 Attachment* VolumeCommands::find_live_attachment(const proto::Attachment& identity) const {
   Attachment* attachment = attachments_.find_attachment(AttachmentId(identity.id()));
   return attachment != nullptr && !attachment->is_ended() ? attachment : nullptr;
+}
+
+// Writes to such an attachment would count as the domain's, whose saved state would stay valid.
+bool VolumeCommands::is_left_by_stopped_domain(const proto::Attachment& identity) const {
+  const AttachmentId id(identity.id());
+  return identity.has_vm() && attachments_.get_domain_state(id) == DomainState::kNone &&
+         attachments_.get_connection_count(id) == 0;
 }
 
 proto::Attachment VolumeCommands::make_identity(bool is_internal) const {

@@ -44,6 +44,7 @@ class VolumeCommands {
   void start_switchover(Attachment& attachment, const proto::HostMigrationRequest& request,
                         rpc::Responder responder);
   Attachment* find_live_attachment(const proto::Attachment& identity) const;
+  bool is_left_by_stopped_domain(const proto::Attachment& identity) const;
   proto::Attachment make_identity(bool is_internal) const;
   StatusCallback make_attachment_reply(Attachment& attachment, rpc::Responder responder) const;
 

@@ -1,6 +1,7 @@
 """Two instances of one domain, under real libvirt daemons."""
 
 import re
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,8 +12,9 @@ from tests.qemu.libvirt import DOMAIN_NAME, run_libvirt_host
 from tests.qemu.libvirt_relay import migrate_without_finish_reply
 from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.qemu.test_libvirt_incoming import install_earlier_hook
-from tests.support.cluster import CommandError
+from tests.support.cluster import MIB, CommandError
 from tests.support.guest import connect_nbd
+from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 site = test_libvirt.site
@@ -217,13 +219,85 @@ def test_memory_snapshot_is_not_restored_after_its_instance_was_fenced(site):
     host = site.source
     create_memory_snapshot(host, "/run/state")
     write_block(host, "vdb", "later")
-    wait_until(lambda: list_memory_snapshot_ids(host), description="the snapshot's id")
     for volume in site.volumes:
         volume.run("attach", "--host host2 --force")
         volume.run("detach")
     host.run_domain_command("destroy")
     with pytest.raises(CommandError, match="older than volume vd"):
         host.run_virsh("restore", "/run/state")
+
+
+@pytest.mark.parametrize("arguments", [("destroy",), ("save", "/run/saved")])
+def test_memory_snapshot_that_the_hook_has_missed_is_not_restored(site, arguments):
+    host = site.source
+    host.kill_hook_processes()
+    create_memory_snapshot(host, "/run/state")
+    write_block(host, "vdb", "later")
+    host.run_domain_command(*arguments)
+    with pytest.raises(CommandError, match="older than volume vd"):
+        host.run_virsh("restore", "/run/state")
+
+
+def test_only_the_save_after_a_restart_of_the_hook_is_restored(site):
+    host = site.source
+    previous_ids = list_memory_snapshot_ids(host)
+    host.kill_hook_processes()
+    create_memory_snapshot(host, "/run/state")
+    write_block(host, "vdb", "later")
+    host.record_domain()
+    wait_until(lambda: list_memory_snapshot_ids(host) != previous_ids,
+               description="the hook's background process to set the metadata")
+    host.run_domain_command("save", "/run/saved")
+    with pytest.raises(CommandError, match="older than volume vd"):
+        host.run_virsh("restore", "/run/state")
+    host.run_virsh("restore", "/run/saved")
+
+
+def test_save_after_a_takeover_is_restored_on_another_host(site):
+    write_block(site.source, "vdb", "saved")
+    site.deployment.reload_host("host0")
+    assert read_block(site.source, "vdb") == "saved"
+    site.source.run_domain_command("save", "/run/state")
+    site.wait_for_release(site.source)
+    shutil.copy(site.source.root_directory / "run/state", site.destination.root_directory / "run")
+    site.destination.run_virsh("restore", "/run/state")
+
+
+def save_during_cluster_shutdown(site):
+    """Leaves the domain's attachments, and none of the hook's state in /run."""
+    write_block(site.source, "vdb", "saved")
+    site.deployment.terminate("placement0")
+    site.source.run_domain_command("managedsave")
+    site.source.kill_hook_processes()
+    shutil.rmtree(site.source.root_directory / "run/remora-libvirt")
+    site.deployment.start("placement0")
+    site.deployment.administrator.wait_for_leader()
+
+
+def test_save_that_etcd_has_not_recorded_is_restored(site):
+    save_during_cluster_shutdown(site)
+    with pytest.raises(CommandError, match="for domain vm, which has stopped"):
+        site.volumes[0].attach("host0")
+    site.source.run_domain_command("start")
+
+
+def test_save_is_not_restored_after_a_forced_attach_on_its_host_has_written(site):
+    save_during_cluster_shutdown(site)
+    volume = site.volumes[0]
+    handle = connect_nbd(volume.attach("host0", is_forced=True))
+    handle.pwrite(b"newer".ljust(4096), 0)
+    handle.shutdown()
+    volume.run("detach", "--force")
+    with pytest.raises(CommandError, match="older than volume vdb"):
+        site.source.run_domain_command("start")
+
+
+def test_domain_that_was_restored_paused_gains_a_volume(site):
+    volume = Volume(site.deployment.administrator, "data", 8 * MIB)
+    for command in ("suspend", "managedsave", "start"):
+        site.source.run_domain_command(command)
+    site.source.change_volume("add-volume", "data")
+    assert volume.get_status()["owner"] == "host0"
 
 
 def test_fenced_domain_without_metadata_is_not_restored_over_newer_data(site):

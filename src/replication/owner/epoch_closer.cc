@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/status_macros.h"
+#include "metadata/writer_ids.h"
 #include "replication/protocol/command_deadline.h"
 #include "replication/record/record_changes.h"
 
@@ -96,6 +97,11 @@ void EpochCloser::record_vm(const proto::VirtualMachine& vm, const CommandContex
   writer_.submit_command_change(
       command,
       [vm](proto::VolumeRecord& record) {
+        // A takeover may have recorded the saved instance's last write already.
+        if (record.last_writer_id() == record.attachment().id()) {
+          record.set_last_writer_id(
+              metadata::get_writer_id(record.attachment().id(), vm.memory_snapshot_id()));
+        }
         *record.mutable_attachment()->mutable_vm() = vm;
         if (record.successor().source().id() == record.attachment().id())
           *record.mutable_successor()->mutable_source() = record.attachment();
