@@ -66,8 +66,11 @@ class AttachmentTable {
   DomainWriteGate* find_write_gate(AttachmentId id) const {
     return entries_.contains(id) ? entries_.at(id).write_gate.get() : nullptr;
   }
-  // These two are null until the caller starts one. It ends with the attachment.
+  // These three are null until the caller starts one. It ends with the attachment.
   std::unique_ptr<Rollback>& get_rollback(AttachmentId id) { return entries_.at(id).rollback; }
+  std::unique_ptr<Rollback>& get_rollback_verification(AttachmentId id) {
+    return entries_.at(id).rollback_verification;
+  }
   std::unique_ptr<ChangeCounter>& get_change_counter(AttachmentId id) {
     return entries_.at(id).change_counter;
   }
@@ -95,6 +98,7 @@ class AttachmentTable {
     std::unique_ptr<MeteredDevice> meter;
     std::unique_ptr<Export> guest_export;
     std::unique_ptr<Rollback> rollback;
+    std::unique_ptr<Rollback> rollback_verification;
     std::unique_ptr<ChangeCounter> change_counter;
     Revision settings_revision = 0;
     bool has_placeholder_name = false;  // And serial: it was opened without a record.

@@ -18,6 +18,19 @@ Attachment* find_transfer(const HostContext& host, AttachmentTable& attachments,
   return attachment;
 }
 
+void reply_with_counts(Attachment& attachment, ChangeCounter& counter, rpc::Responder responder) {
+  counter.await_counts([&attachment, responder = std::move(responder)](
+                           absl::StatusOr<proto::ChangeCounts> counts) mutable {
+    if (!counts.ok()) return responder.fail(counts.status());
+    const absl::StatusOr<Owner*> current = attachment.get_serving_owner({});
+    if (!current.ok()) return responder.fail(current.status());
+    counts->set_accepts_data(
+        (*current)->get_links().has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)));
+    responder.reply(*counts);
+  });
+}
+
+// The count of a rollback finishes only once the snapshot's data has been read.
 void count_changes(const HostContext& host, AttachmentTable& attachments,
                    const proto::CountChangesRequest& request, rpc::Responder responder) {
   Attachment* attachment =
@@ -30,21 +43,25 @@ void count_changes(const HostContext& host, AttachmentTable& attachments,
     return responder.fail(absl::FailedPreconditionError(
         fmt::format("volume '{}' lacks the snapshot of this count", record.name())));
   }
-  std::unique_ptr<ChangeCounter>& counter =
-      attachments.get_change_counter(AttachmentId(attachment->get_identity().id()));
+  const AttachmentId id(attachment->get_identity().id());
+  std::unique_ptr<ChangeCounter>& counter = attachments.get_change_counter(id);
+  std::unique_ptr<Rollback>& verification = attachments.get_rollback_verification(id);
   if (!counter) {
-    counter = std::make_unique<ChangeCounter>(host, record, target,
-                                              owner.get_stream().get_commit_point());
+    const Sequence commit_point = owner.get_stream().get_commit_point();
+    counter = std::make_unique<ChangeCounter>(host, record, target, commit_point);
+    if (target != nullptr) {
+      verification = std::make_unique<Rollback>(host, *attachment, record, *target, commit_point,
+                                                Rollback::Pass::kVerify);
+    }
   }
-  counter->await_counts([attachment, responder = std::move(responder)](
-                            absl::StatusOr<proto::ChangeCounts> counts) mutable {
-    if (!counts.ok()) return responder.fail(counts.status());
-    const absl::StatusOr<Owner*> current = attachment->get_serving_owner({});
-    if (!current.ok()) return responder.fail(current.status());
-    counts->set_accepts_data(
-        (*current)->get_links().has_quorum(std::mem_fn(&MemberLink::is_accepting_writes)));
-    responder.reply(*counts);
-  });
+  if (!verification) return reply_with_counts(*attachment, *counter, std::move(responder));
+  verification->await_progress(
+      [attachment, counter = counter.get(), responder = std::move(responder)](
+          const absl::StatusOr<proto::RollbackProgress>& progress) mutable {
+        if (!progress.ok()) return responder.fail(progress.status());
+        if (!progress->is_finished()) return responder.reply(proto::ChangeCounts());
+        reply_with_counts(*attachment, *counter, std::move(responder));
+      });
 }
 
 }  // namespace
@@ -70,9 +87,9 @@ void add_rollback_handler(HostContext& host, AttachmentTable& attachments, rpc::
     std::unique_ptr<Rollback>& rollback =
         attachments.get_rollback(AttachmentId(attachment->get_identity().id()));
     if (!rollback) {
-      rollback = std::make_unique<Rollback>(host, *attachment, record, *snapshot,
-                                            owner.get_stream().get_commit_point(),
-                                            request.discards_first());
+      rollback = std::make_unique<Rollback>(
+          host, *attachment, record, *snapshot, owner.get_stream().get_commit_point(),
+          request.discards_first() ? Rollback::Pass::kDiscard : Rollback::Pass::kWrite);
     }
     if (rollback->get_snapshot_id() != snapshot->id())
       return responder.fail(absl::InvalidArgumentError("transfer_id belongs to another rollback"));

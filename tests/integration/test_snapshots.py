@@ -282,6 +282,16 @@ def test_salvage_copies_a_snapshot_and_reports_its_damage(cluster, tmp_path):
     assert is_equal
 
 
+@pytest.mark.cluster(nodes=3)
+def test_rollback_to_a_damaged_snapshot_changes_nothing(cluster):
+    guest, _ = create_damaged_snapshot(cluster, cluster.get_host_names())
+    guest.volume.run("detach")
+    with pytest.raises(CommandError, match="block 1: .* the volume is unchanged"):
+        cluster.run("volume rollback db@s0")
+    guest.connect(guest.volume.run("attach", "--host host0")["nbd_uri"])
+    guest.check_content()
+
+
 def test_repeated_rollback_rewrites_only_the_later_changes(cluster):
     guest = create_filled_guest(cluster, 8 * MIB)
     cluster.run("snapshot create db@s")

@@ -84,8 +84,9 @@ void admit_update(Context context, const proto::VolumeRecord& record, proto::Vol
   if (starts_transfer) update.set_stream_id(stream_id);
 
   absl::StatusOr<SpaceAdmission> bound = reserve_space(context, record, update, nullptr);
-  const bool frees_unshared_data = is_rollback || update.discards_content() || repeats_stream;
-  if (bound.ok() || !frees_unshared_data || record.snapshots().empty())
+  const bool frees_unshared_data = update.discards_content() || repeats_stream;
+  // A rollback is always counted, because that also verifies the snapshot's data.
+  if (!is_rollback && (bound.ok() || !frees_unshared_data || record.snapshots().empty()))
     return done(std::move(bound));
   proto::CountChangesRequest request;
   request.set_volume_id(record.id());
@@ -95,10 +96,10 @@ void admit_update(Context context, const proto::VolumeRecord& record, proto::Vol
       record.attachment().host(), rpc::kCountChanges, request, kHostTimeout,
       [=, done = std::move(done)](const absl::StatusOr<proto::ChangeCounts>& counts) mutable {
         // A host of version 0.5.0 cannot count.
-        if (absl::IsUnimplemented(counts.status())) return done(bound.status());
+        if (absl::IsUnimplemented(counts.status())) return done(std::move(bound));
         if (!counts.ok()) return done(counts.status());
         if (!counts->is_finished()) return done(SpaceAdmission{.is_pending = true});
-        done(reserve_space(context, record, update, &*counts));
+        done(bound.ok() ? std::move(bound) : reserve_space(context, record, update, &*counts));
       });
 }
 

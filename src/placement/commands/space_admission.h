@@ -16,7 +16,8 @@ struct SpaceAdmission {
 };
 
 // `update` is valid for `record`. Fails with kResourceExhausted if the work that it starts does not
-// fit. `done` may run inside the call.
+// fit, and with kDataLoss if a rollback needs a block without an intact copy. `done` may run inside
+// the call.
 void admit_update(Context context, const proto::VolumeRecord& record, proto::VolumeUpdate update,
                   ResultCallback<SpaceAdmission> done);
 // Lets a new clone flatten itself only if that fits.

@@ -21,11 +21,13 @@ std::unique_ptr<MemberSnapshotReader> open_member_reader(const HostContext& host
   return reader;
 }
 
-std::unique_ptr<SnapshotReader> open_content_reader(const HostContext& host,
-                                                    const proto::VolumeRecord& record,
-                                                    const proto::Snapshot& snapshot) {
-  return add_ancestors(open_member_reader(host, record, snapshot),
-                       metadata::get_ancestors(record, snapshot), make_cache_opener(host));
+std::unique_ptr<SnapshotReader> open_content_reader(
+    const HostContext& host, const proto::VolumeRecord& record, const proto::Snapshot& snapshot,
+    std::optional<proto::FillPurpose> copy_purpose) {
+  std::unique_ptr<MemberSnapshotReader> reader = open_member_reader(host, record, snapshot);
+  if (copy_purpose) reader->set_copy_purpose(*copy_purpose);
+  return add_ancestors(std::move(reader), metadata::get_ancestors(record, snapshot),
+                       make_cache_opener(host));
 }
 
 }  // namespace remora

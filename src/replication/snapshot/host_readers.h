@@ -10,9 +10,9 @@ namespace remora {
 std::unique_ptr<MemberSnapshotReader> open_member_reader(const HostContext& host,
                                                          const proto::VolumeRecord& record,
                                                          const proto::Snapshot& snapshot);
-// Reads what a guest would have read.
-std::unique_ptr<SnapshotReader> open_content_reader(const HostContext& host,
-                                                    const proto::VolumeRecord& record,
-                                                    const proto::Snapshot& snapshot);
+// Reads what a guest would have read. With `copy_purpose`, the volume's own members pace the reads.
+std::unique_ptr<SnapshotReader> open_content_reader(
+    const HostContext& host, const proto::VolumeRecord& record, const proto::Snapshot& snapshot,
+    std::optional<proto::FillPurpose> copy_purpose = {});
 
 }  // namespace remora

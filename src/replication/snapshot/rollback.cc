@@ -7,6 +7,8 @@ namespace remora {
 namespace {
 
 constexpr size_t kMaxRequestCount = 128;
+// Lower, because nothing paces the reads of a clone's ancestors.
+constexpr size_t kMaxVerificationRequestCount = 16;
 
 BlockIndex get_end_block(uint64_t size_bytes) {
   return BlockIndex(divide_rounding_up(size_bytes, kBlockBytes));
@@ -35,7 +37,7 @@ std::unique_ptr<MemberSnapshotReader> open_change_reader(const HostContext& host
 }
 
 Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
-                   const proto::Snapshot& snapshot, Sequence commit_point, bool discards_first)
+                   const proto::Snapshot& snapshot, Sequence commit_point, Pass first_pass)
     : host_(host),
       volume_id_(record.id()),
       device_(device),
@@ -44,8 +46,10 @@ Rollback::Rollback(const HostContext& host, BlockDevice& device, const proto::Vo
       snapshot_end_block_(get_end_block(snapshot.size_bytes())),
       end_block_(get_end_block(device.get_size_bytes())),
       changes_(open_change_reader(host, record, snapshot)),
-      content_(open_content_reader(host, record, snapshot)),
-      is_discarding_(discards_first),
+      content_(open_content_reader(
+          host, record, snapshot,
+          first_pass == Pass::kVerify ? std::optional(proto::FILL_PURPOSE_REPAIR) : std::nullopt)),
+      pass_(first_pass),
       wait_timer_(host.loop),
       loop_(host.loop) {}
 
@@ -68,14 +72,16 @@ void Rollback::report_progress() {
 
 void Rollback::advance() {
   if (!status_.ok()) return report_progress();
-  while (!tasks_.empty() && request_count_ < kMaxRequestCount) {
+  const size_t max_count = pass_ == Pass::kVerify ? kMaxVerificationRequestCount : kMaxRequestCount;
+  while (!tasks_.empty() && request_count_ < max_count) {
     const Task task = tasks_.front();
     tasks_.pop_front();
     start_task(task);
   }
   if (!is_listing_ && next_block_ < end_block_ && tasks_.size() < kMaxRequestCount) list_changes();
   if (next_block_ < end_block_ || !tasks_.empty() || request_count_ != 0) return;
-  if (std::exchange(is_discarding_, false)) {
+  if (pass_ == Pass::kDiscard) {
+    pass_ = Pass::kWrite;
     next_block_ = BlockIndex();
     rewritten_bytes_ = 0;
     return list_changes();
@@ -105,7 +111,8 @@ void Rollback::start_task(Task task) {
   const BlockIndex begin = task.blocks.begin;
   if (begin >= snapshot_end_block_) return write_range(task.blocks, {});
   BlockIndex end = std::min(task.blocks.end, snapshot_end_block_);
-  const bool reads_data = !is_discarding_ && (task.has_data || end - begin <= kMaxTransferBlocks);
+  const bool reads_data =
+      pass_ != Pass::kDiscard && (task.has_data || end - begin <= kMaxTransferBlocks);
   if (reads_data)
     end = std::min({end, begin + kMaxTransferBlocks, get_first_block(get_chunk(begin) + 1)});
   if (end < task.blocks.end) tasks_.push_front({{end, task.blocks.end}, task.has_data});
@@ -134,7 +141,7 @@ void Rollback::write_blocks(BlockIndex first_block, const BlockListing& listing,
   BlockSet holes(first_block, listing.end_block);
   holes.remove(data_blocks);
   for (const BlockSet::Interval& blocks : holes.intervals()) write_range(blocks, {});
-  if (is_discarding_) return;
+  if (pass_ == Pass::kDiscard) return;
   for (const BlockSet::Interval& blocks : data_blocks.intervals()) {
     if (data.empty()) {
       tasks_.push_back({blocks, /*has_data=*/true});
@@ -145,6 +152,7 @@ void Rollback::write_blocks(BlockIndex first_block, const BlockListing& listing,
 }
 
 void Rollback::write_range(BlockSet::Interval blocks, Bytes data) {
+  if (pass_ == Pass::kVerify) return;
   const uint64_t offset_bytes = blocks.begin.value() * kBlockBytes;
   const uint64_t size_bytes =
       std::min(blocks.end.value() * kBlockBytes, device_.get_size_bytes()) - offset_bytes;
@@ -197,8 +205,15 @@ void Rollback::write_difference(uint64_t offset_bytes, const Buffer& data,
 
 void Rollback::fail(BlockIndex block, IoError error) {
   const absl::Status cause = convert_to_status(error);
-  status_.Update({cause.code(), fmt::format("cannot roll back block {}: {}", block,
-                                            std::string(cause.message()))});
+  std::string message =
+      fmt::format("cannot roll back block {}: {}", block, std::string(cause.message()));
+  if (error == IoError::kDamaged) {
+    message += fmt::format(
+        "; the snapshot has no intact copy of it, and the volume is {}. Roll back to another "
+        "snapshot, restore a backup, or copy the rest with `volume salvage --snapshot`",
+        pass_ == Pass::kVerify ? "unchanged" : "incomplete");
+  }
+  status_.Update({cause.code(), message});
   report_progress();
 }
 

@@ -19,11 +19,18 @@ std::unique_ptr<MemberSnapshotReader> open_change_reader(const HostContext& host
 // ordinary writes, so later snapshots stay intact, and an interrupted rollback can be repeated.
 class Rollback {
  public:
+  enum class Pass {
+    // Only reads the data that kWrite needs, and then finishes.
+    kVerify,
+    // Zeroes the blocks that have no data in the snapshot, so a copy never exceeds both its initial
+    // and its final size. kWrite follows.
+    kDiscard,
+    kWrite,
+  };
+
   // `device` is the volume of `record`. It has no write after `commit_point`, and no other writer.
-  // With `discards_first`, an extra pass first zeroes the blocks that have no data in the snapshot,
-  // so a copy never exceeds both its initial and its final size.
   Rollback(const HostContext& host, BlockDevice& device, const proto::VolumeRecord& record,
-           const proto::Snapshot& snapshot, Sequence commit_point, bool discards_first);
+           const proto::Snapshot& snapshot, Sequence commit_point, Pass first_pass);
 
   uint64_t get_snapshot_id() const { return snapshot_id_; }
   // Calls `done` at the end, or after a short wait. Drops the previous call's `done`.
@@ -56,7 +63,7 @@ class Rollback {
   const BlockIndex end_block_;
   std::unique_ptr<MemberSnapshotReader> changes_;
   std::unique_ptr<SnapshotReader> content_;
-  bool is_discarding_;
+  Pass pass_;
   BlockIndex next_block_;  // The first one whose changes are not listed yet.
   bool is_listing_ = false;
   std::deque<Task> tasks_;
