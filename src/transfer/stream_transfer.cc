@@ -75,16 +75,20 @@ class Receiver {
   }
 
   // A receive that was killed before it created its snapshot leaves this. It has no usable content.
-  bool is_unfinished_target(const proto::VolumeStatus& volume) const {
-    return volume.is_importing() && volume.snapshots().empty() &&
-           volume.size_bytes() == header_.size_bytes;
+  static bool is_unfinished_target(const proto::VolumeStatus& volume) {
+    return volume.is_importing() && volume.snapshots().empty();
   }
 
   absl::Status overwrite_unfinished_target(const proto::VolumeStatus& volume) {
     const auto check_volume = [&]() -> absl::StatusOr<uint64_t> {
       REMORA_ASSIGN_OR_RETURN(const auto attached, get_volume_status(client_, target_.name));
-      if (is_unfinished_target(attached)) return get_data_bytes();
-      return absl::AlreadyExistsError(fmt::format("volume '{}' already exists", target_.name));
+      if (!is_unfinished_target(attached))
+        return absl::AlreadyExistsError(fmt::format("volume '{}' already exists", target_.name));
+      if (attached.size_bytes() <= header_.size_bytes) return get_data_bytes();
+      return absl::FailedPreconditionError(fmt::format(
+          "the unfinished volume '{}' has {} bytes and cannot shrink to the stream's {} bytes; "
+          "delete it, and repeat the command",
+          target_.name, attached.size_bytes(), header_.size_bytes));
     };
     return modify_content(client_, target_, volume, header_.size_bytes, check_volume,
                           /*zeroes_volume=*/true, std::bind_front(&Receiver::write_snapshot, this));

@@ -259,6 +259,21 @@ def test_killed_full_receive_is_replaced_by_the_next(cluster):
     assert is_equal
 
 
+def test_killed_full_receive_is_replaced_by_a_larger_stream_but_not_a_smaller_one(cluster):
+    _, full_stream, _ = create_two_streams(cluster)
+    kill_receive_before_end_frame(cluster, full_stream)
+    Volume(cluster, "small", 4 * MIB)
+    guest = Guest(Volume(cluster, "large", 12 * MIB))
+    guest.write(10 * MIB)
+    cluster.run("snapshot create small@s0")
+    cluster.run("snapshot create large@s0")
+    with pytest.raises(CommandError, match="cannot shrink .* delete it"):
+        receive_snapshot(cluster, send_snapshot(cluster, "small@s0"))
+    receive_snapshot(cluster, send_snapshot(cluster, "large@s0"))
+    is_equal = read_volume(cluster, "copy") == guest.expected
+    assert is_equal
+
+
 @pytest.mark.parametrize("is_importing", [False, True])
 def test_receive_that_has_created_its_snapshot_can_be_repeated(cluster, is_importing):
     """A killed later stream leaves the record that a kill just after the creation does."""
