@@ -169,11 +169,13 @@ absl::Status SnapshotImage::list_transfers(
   return absl::OkStatus();
 }
 
-absl::Status SnapshotImage::add_data_chunks(ChunkBitmap& chunks) const {
-  return list_transfers(get_all_blocks(), Sequence(), [&](const BlockRun& run) {
-    if (!run.is_zero) chunks.add(get_chunk(run.first_block));
-    return absl::OkStatus();
-  });
+absl::StatusOr<bool> SnapshotImage::verify_first_data_block(const BlockSet& blocks) const {
+  bool has_data = false;
+  REMORA_RETURN_IF_ERROR(list_transfers(blocks, Sequence(), [&](const BlockRun& run) {
+    if (run.is_zero || std::exchange(has_data, true)) return absl::OkStatus();
+    return wait_for_request(*start_read({run.first_block, run.first_block + 1}));
+  }));
+  return has_data;
 }
 
 absl::StatusOr<uint64_t> SnapshotImage::count_data_blocks(const BlockSet& blocks,

@@ -4,7 +4,6 @@
 
 #include "backup/image_reader.h"
 #include "backup/image_writer.h"
-#include "base/chunk_bitmap.h"
 #include "proto/backup.pb.h"
 #include "replication/snapshot/layered_reader.h"
 #include "replication/snapshot/member_snapshot_reader.h"
@@ -42,7 +41,8 @@ class SnapshotImage final : public ImageReader {
   absl::Status read_blocks(const BlockSet& blocks, BlockVisitor visit) const override;
   // Like read_blocks() of all blocks, but skips and returns those that have no intact copy.
   absl::StatusOr<BlockSet> read_intact_blocks(BlockVisitor visit) const;
-  absl::Status add_data_chunks(ChunkBitmap& chunks) const;
+  // Reads the first of `blocks` that has data. Returns false if there is none.
+  absl::StatusOr<bool> verify_first_data_block(const BlockSet& blocks) const;
   // Counts those of `blocks` that were written after `since`, without reading them.
   absl::StatusOr<uint64_t> count_data_blocks(const BlockSet& blocks, Sequence since) const;
   // Visits consecutive parts of this image's range, with the current blocks of the volume of `base`

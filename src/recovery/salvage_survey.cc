@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/status_macros.h"
+#include "metadata/snapshots.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
@@ -300,6 +301,17 @@ absl::StatusOr<SalvageSurvey> survey_snapshot(ReplicaReader& reader,
     }
   }
   return survey;
+}
+
+absl::StatusOr<SalvageSurvey> survey_ancestor(ReplicaReader& reader,
+                                              const proto::VolumeSources& sources,
+                                              const proto::Ancestor& ancestor) {
+  const proto::Snapshot* snapshot =
+      metadata::find_snapshot(sources.record(), ancestor.snapshot_id());
+  if (sources.record().id() != ancestor.volume_id() || snapshot == nullptr ||
+      snapshot->deletion_id() != 0)
+    return absl::NotFoundError("it no longer exists");
+  return survey_snapshot(reader, sources, snapshot->name());
 }
 
 absl::Status check_survey_is_current(ReplicaReader& reader, const SalvageSurvey& survey) {

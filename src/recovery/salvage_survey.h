@@ -82,6 +82,10 @@ absl::StatusOr<SalvageSurvey> survey_lost_writes(ReplicaReader& reader,
 absl::StatusOr<SalvageSurvey> survey_snapshot(ReplicaReader& reader,
                                               const proto::VolumeSources& sources,
                                               const std::string& snapshot_name);
+// The same for an ancestor of a clone. Fails with kNotFound if `sources` lack it.
+absl::StatusOr<SalvageSurvey> survey_ancestor(ReplicaReader& reader,
+                                              const proto::VolumeSources& sources,
+                                              const proto::Ancestor& ancestor);
 
 // Reads a non-empty slice of the volume or the snapshot that `survey` describes.
 ReplicaReader::Result<proto::FillResponse> read_surveyed_slice(ReplicaReader& reader,

@@ -1,9 +1,11 @@
 #include "transfer/volume_salvage.h"
 
+#include <deque>
 #include <filesystem>
 
 #include "client/cluster_access.h"
 #include "client/nbd_writer.h"
+#include "os/command_output.h"
 #include "os/interrupt.h"
 #include "os/partial_file.h"
 #include "os/progress_bar.h"
@@ -65,12 +67,65 @@ class HostReplicaReader final : public recovery::ReplicaReader {
   rpc::HostChannels channels_;
 };
 
+// Writes the parts of `data` that are in `blocks`. `offset_bytes` is the start of a block.
+absl::Status write_selected_blocks(BlockSet blocks, uint64_t offset_bytes, std::string_view data,
+                                   ChunkMerger::RangeWriter write_range) {
+  const BlockIndex first_block(offset_bytes / kBlockBytes);
+  blocks.intersect({first_block, first_block + divide_rounding_up(data.size(), kBlockBytes)});
+  for (const auto& [begin, end] : blocks.intervals()) {
+    REMORA_RETURN_IF_ERROR(
+        write_range(begin.value() * kBlockBytes,
+                    data.substr((begin - first_block) * kBlockBytes, (end - begin) * kBlockBytes)));
+  }
+  return absl::OkStatus();
+}
+
+// One ancestor of a clone, which is salvaged like any snapshot.
+struct AncestorLayer {
+  AncestorLayer(ClusterAccess& access, const proto::Ancestor& ancestor)
+      : end_chunk(get_chunk_count(ancestor.size_bytes())),
+        reader(access.get_loop(), access.get_network(), sources) {}
+
+  absl::Status run_survey(ClusterAccess& access, const proto::Ancestor& ancestor) {
+    const std::string volume_name = ancestor.name().substr(0, ancestor.name().find('@'));
+    REMORA_ASSIGN_OR_RETURN(sources,
+                            access.find_sources(volume_name, VolumeId(ancestor.volume_id())));
+    REMORA_ASSIGN_OR_RETURN(survey, survey_ancestor(reader, sources, ancestor));
+    return absl::OkStatus();
+  }
+
+  const ChunkIndex end_chunk;
+  proto::VolumeSources sources;
+  HostReplicaReader reader;
+  recovery::SalvageSurvey survey;
+  ChunkMerger merger{reader, survey};
+};
+
 class Salvage {
  public:
-  Salvage(ClusterAccess& access, recovery::ReplicaReader& reader, recovery::SalvageSurvey survey)
-      : reader_(reader), survey_(std::move(survey)), merger_(reader, survey_) {
-    if (!survey_.ancestors.empty())
-      parent_.emplace(access, survey_.ancestors, proto::FILL_PURPOSE_REPAIR);
+  Salvage(recovery::ReplicaReader& reader, recovery::SalvageSurvey survey)
+      : reader_(reader),
+        survey_(std::move(survey)),
+        merger_(reader, survey_),
+        data_chunks_(survey_.data_chunks) {}
+
+  // An ancestor that was deleted, or has no readable member, is outdated in all of its chunks.
+  absl::Status survey_ancestors(ClusterAccess& access) {
+    for (const proto::Ancestor& ancestor : survey_.ancestors) {
+      AncestorLayer& layer = ancestors_.emplace_back(access, ancestor);
+      const absl::Status status = layer.run_survey(access, ancestor);
+      if (is_interrupted()) return absl::CancelledError("interrupted");
+      if (absl::IsNotFound(status) || absl::IsFailedPrecondition(status)) {
+        print_diagnostic(fmt::format("remora: cannot read ancestor {}: {}", ancestor.name(),
+                                     std::string(status.message())));
+        layer.survey.outdated_chunks = {ChunkIndex(), layer.end_chunk};
+      } else {
+        REMORA_RETURN_IF_ERROR(status);
+      }
+      data_chunks_.add(layer.survey.data_chunks);
+      inherited_outdated_chunks_.add(layer.survey.outdated_chunks);
+    }
+    return absl::OkStatus();
   }
 
   absl::Status copy_chunks(ChunkMerger::RangeWriter write_range) {
@@ -80,21 +135,16 @@ class Salvage {
       salvaged_bytes_ += data.size();
       return write_range(offset_bytes, data);
     };
-    REMORA_ASSIGN_OR_RETURN(const ChunkBitmap chunks, list_data_chunks());
-    const auto chunk_count = static_cast<double>(chunks.get_count());
+    const auto chunk_count = static_cast<double>(data_chunks_.get_count());
     double copied_count = 0;
-    const auto write_inherited_blocks = [&](BlockIndex block, Bytes data) {
-      const uint64_t offset_bytes = block.value() * kBlockBytes;
-      const std::string_view text(reinterpret_cast<const char*>(data.data()), data.size());
-      return write_and_count(offset_bytes, text.substr(0, survey_.size_bytes - offset_bytes));
-    };
-    for (auto chunk = chunks.find_first(); chunk; chunk = chunks.find_first(*chunk + 1)) {
+    for (auto chunk = data_chunks_.find_first(); chunk;
+         chunk = data_chunks_.find_first(*chunk + 1)) {
       REMORA_RETURN_IF_ERROR(merger_.copy_chunk(*chunk, write_and_count));
-      if (parent_)
-        REMORA_RETURN_IF_ERROR(
-            parent_->read_blocks(merger_.get_unwritten_blocks(), write_inherited_blocks));
+      REMORA_RETURN_IF_ERROR(copy_inherited_blocks(*chunk, write_and_count));
       bar.set_fraction(++copied_count / chunk_count);
     }
+    for (AncestorLayer& layer : ancestors_)
+      REMORA_RETURN_IF_ERROR(check_survey_is_current(layer.reader, layer.survey));
     return check_survey_is_current(reader_, survey_);
   }
 
@@ -112,9 +162,8 @@ class Salvage {
       REMORA_RETURN_IF_ERROR(copy_chunks(std::bind_front(&NbdWriter::start_write, &*writer)));
       return writer->wait_for_writes();
     };
-    REMORA_ASSIGN_OR_RETURN(const ChunkBitmap chunks, list_data_chunks());
     const ImportedContent content{.size_bytes = survey_.size_bytes,
-                                  .max_data_bytes = chunks.get_count() * kChunkBytes,
+                                  .max_data_bytes = data_chunks_.get_count() * kChunkBytes,
                                   .count_data_bytes = [this] { return count_data_bytes(); },
                                   .is_salvage = true};
     return import_content(client, {.name = arguments.target_name, .host = arguments.host}, content,
@@ -134,26 +183,41 @@ class Salvage {
   }
 
   SalvageResult get_result() const {
-    return {survey_, merger_.get_unreadable_blocks(), salvaged_bytes_};
+    SalvageResult result{survey_, merger_.get_unreadable_blocks(), salvaged_bytes_};
+    result.survey.outdated_chunks.add(inherited_outdated_chunks_);
+    result.unreadable_blocks.add(inherited_unreadable_blocks_);
+    return result;
   }
 
  private:
-  // An ancestor may be deleted after a flatten that the survivors have missed.
-  absl::StatusOr<ChunkBitmap> list_data_chunks() {
-    ChunkBitmap chunks = survey_.data_chunks;
-    absl::Status status = parent_ ? parent_->add_data_chunks(chunks) : absl::OkStatus();
-    if (status.ok()) return chunks;
-    if (!absl::IsNotFound(status)) return status;
-    parent_.reset();
-    survey_.outdated_chunks.add(ChunkIndex(),
-                                ChunkIndex(get_chunk_count(survey_.ancestors[0].size_bytes())));
-    return chunks;
+  // A defect of an ancestor counts only in the blocks that no later layer has written.
+  absl::Status copy_inherited_blocks(ChunkIndex chunk, ChunkMerger::RangeWriter write_range) {
+    BlockSet blocks = merger_.get_unwritten_blocks();
+    bool is_outdated = false;
+    for (AncestorLayer& layer : ancestors_) {
+      if (blocks.empty() || chunk >= layer.end_chunk) break;
+      is_outdated |= layer.survey.outdated_chunks.contains(chunk);
+      if (layer.survey.survivors.empty()) continue;
+      REMORA_RETURN_IF_ERROR(
+          layer.merger.copy_chunk(chunk, [&](uint64_t offset_bytes, std::string_view data) {
+            return write_selected_blocks(blocks, offset_bytes, data, write_range);
+          }));
+      BlockSet unreadable_blocks = blocks;
+      unreadable_blocks.intersect(layer.merger.get_unreadable_blocks());
+      inherited_unreadable_blocks_.add(unreadable_blocks);
+      blocks.intersect(layer.merger.get_unwritten_blocks());
+    }
+    if (!is_outdated) inherited_outdated_chunks_.remove(chunk, chunk + 1);
+    return absl::OkStatus();
   }
 
   recovery::ReplicaReader& reader_;
-  recovery::SalvageSurvey survey_;
+  const recovery::SalvageSurvey survey_;
   ChunkMerger merger_;
-  std::optional<backup::SnapshotImage> parent_;
+  std::deque<AncestorLayer> ancestors_;  // The parent first.
+  ChunkBitmap data_chunks_;              // Of all layers.
+  ChunkSet inherited_outdated_chunks_;
+  BlockSet inherited_unreadable_blocks_;
   uint64_t salvaged_bytes_ = 0;
 };
 
@@ -214,7 +278,8 @@ absl::StatusOr<SalvageResult> run_salvage(PlacementClient& client,
   REMORA_ASSIGN_OR_RETURN(const auto survey,
                           run_current_survey(client, *access, reader, sources, arguments));
 
-  Salvage salvage(*access, reader, survey);
+  Salvage salvage(reader, survey);
+  REMORA_RETURN_IF_ERROR(salvage.survey_ancestors(*access));
   if (arguments.is_dry_run) {
     REMORA_RETURN_IF_ERROR(salvage.count_data_bytes().status());
   } else if (arguments.target_name.empty()) {

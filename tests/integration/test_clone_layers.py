@@ -37,6 +37,53 @@ def test_salvage_of_a_copy_that_missed_a_flatten(cluster, tmp_path, is_parent_de
 
 
 @pytest.mark.cluster(nodes=10, replacement_delay=600)
+def test_salvage_of_a_clone_reports_the_ranges_of_a_lost_parent(cluster, tmp_path):
+    content = create_image(cluster)
+    parent_hosts = [member["host"] for member in cluster.run("volume show image")["members"]]
+    host = min(set(cluster.get_host_names()) - set(parent_hosts))
+    guest = attach_clone(cluster, "image@v1", content, host=host)
+    guest.write(3 * MIB, 5 * MIB)
+    guest.volume.wait_until_converged()
+    guest.volume.run("detach")
+    kill_hosts(cluster, *parent_hosts)
+
+    report = run_incomplete_salvage(guest.volume, f"--output {tmp_path}/vm.raw")
+    assert report["outdated_ranges"] == [
+        {"offset_bytes": 0, "length_bytes": 4 * MIB},
+        {"offset_bytes": 8 * MIB, "length_bytes": SIZE_BYTES - 8 * MIB}]
+    assert_image_equals(tmp_path / "vm.raw", bytes(3 * MIB) + guest.expected[3 * MIB:8 * MIB]
+                        + bytes(SIZE_BYTES - 8 * MIB))
+
+
+@pytest.mark.cluster(nodes=3)
+def test_damaged_block_of_a_grandparent_is_reported_unless_it_is_overwritten(cluster, tmp_path):
+    content = create_image(cluster)
+    parent = attach_clone(cluster, "image@v1", content, "parent")
+    modify_content(parent)
+    cluster.run("snapshot create parent@v1")
+    guest = attach_clone(cluster, "parent@v1", parent.expected)
+    guest.write(5 * MIB, BLOCK_BYTES)
+    for host in cluster.get_host_names():
+        for offset in (MIB, 5 * MIB, 6 * MIB):
+            corrupt_stored_data(cluster, host, content[offset:offset + 64])
+    guest.volume.run("detach")
+
+    report = run_incomplete_salvage(guest.volume, f"--output {tmp_path}/vm.raw")
+    assert report["outdated_ranges"] == []
+    assert report["unreadable_ranges"] == [{"offset_bytes": 6 * MIB, "length_bytes": BLOCK_BYTES}]
+    guest.expected[6 * MIB:6 * MIB + BLOCK_BYTES] = bytes(BLOCK_BYTES)
+    assert_image_equals(tmp_path / "vm.raw", guest.expected)
+    for command, options in (("export", tmp_path / "export.raw"), ("flatten", "")):
+        with pytest.raises(CommandError, match="block 1536 .* has no intact copy"):
+            guest.volume.run(command, str(options))
+
+    guest.connect(guest.volume.run("attach", "--host host1")["nbd_uri"])
+    guest.write(6 * MIB, BLOCK_BYTES)
+    guest.volume.run("flatten")
+    guest.check_content()
+
+
+@pytest.mark.cluster(nodes=10, replacement_delay=600)
 def test_clone_is_exported_after_a_recovery_has_renamed_its_parent(cluster, tmp_path):
     content = create_image(cluster)
     parent_hosts = [member["host"] for member in cluster.run("volume show image")["members"]]

@@ -212,6 +212,9 @@ CommandResult flatten_volume(PlacementClient& client, const VolumeArguments& arg
     status = client.call_idempotent(rpc::kFlattenVolume, update).status();
   }
   REMORA_RETURN_IF_ERROR(status);
+  constexpr Duration kStallTimeout = 5s;
+  uint64_t allocated_bytes = 0;
+  Instant progress_time = std::chrono::steady_clock::now();
   REMORA_RETURN_IF_ERROR(poll_until_done(std::nullopt, [&]() -> absl::StatusOr<std::string> {
     REMORA_ASSIGN_OR_RETURN(
         const auto volume,
@@ -221,8 +224,22 @@ CommandResult flatten_volume(PlacementClient& client, const VolumeArguments& arg
     if (!volume.is_flattening())
       return absl::AbortedError(fmt::format(
           "volume '{}' is no longer being flattened; repeat the command", arguments.name));
-    return fmt::format("Copying from {}: {} allocated", volume.parent(),
-                       format_size(volume.allocated_bytes()));
+    // The owner retries a damaged block indefinitely, and does not report it.
+    if (std::exchange(allocated_bytes, volume.allocated_bytes()) != volume.allocated_bytes()) {
+      progress_time = std::chrono::steady_clock::now();
+    } else if (std::chrono::steady_clock::now() - progress_time >= kStallTimeout) {
+      const absl::Status block_status = verify_first_inherited_block(client, arguments.name);
+      if (absl::IsDataLoss(block_status)) {
+        return absl::DataLossError(fmt::format(
+            "{}; the flatten of volume '{}' continues once its guest has overwritten that block. "
+            "`volume salvage` copies the rest",
+            std::string(block_status.message()), arguments.name));
+      }
+      progress_time = std::chrono::steady_clock::now();
+    }
+    return fmt::format("Copying from {}: {} allocated{}{}", volume.parent(),
+                       format_size(volume.allocated_bytes()),
+                       volume.wait_reason().empty() ? "" : "; ", volume.wait_reason());
   }));
   return describe_completion(arguments, "Flattened");
 }
