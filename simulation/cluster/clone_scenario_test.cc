@@ -3,6 +3,7 @@
 
 #include "metadata/clones.h"
 #include "metadata/dependents.h"
+#include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
 
@@ -272,6 +273,39 @@ TEST_P(CloneScenarioTest, ParentStaysProtectedAfterARecoveryThatKnowsNoHostOfIts
   ASSERT_TRUE(simulation->run_for(2s));
   get_client().delete_snapshot(*volume, snapshot);
   EXPECT_TRUE(wait_for_client());
+}
+
+// The removals wait for the parent, so only its digest protects it from the forced deletion.
+TEST_P(CloneScenarioTest, ParentStaysProtectedAfterTheHostsOfItsCloneAreDeclaredLost) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(12));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  snapshot = create_snapshot(*volume);
+  const MonitoredVolume& clone = create_clone(*volume, snapshot);
+  ASSERT_TRUE(simulation->run_for(5s));
+  std::set<std::string> lost_hosts;
+  for (const proto::Member& member : clone.record.members()) lost_hosts.insert(member.host());
+  for (const proto::Member& member : volume->record.members()) {
+    if (member.role() != proto::ROLE_FULL || member.host() != owner->get_name())
+      lost_hosts.insert(member.host());
+  }
+  ASSERT_FALSE(lost_hosts.contains(owner->get_name()));
+  for (const std::string& host : lost_hosts) cluster->get_host(host).set_absent(true);
+  restore_backup({});
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_TRUE(simulation->get_metadata_loss().run_partial_recovery(lost_hosts));
+  ASSERT_TRUE(simulation->run_for(10s));
+  for (const std::string& host : lost_hosts) simulation->get_operator().remove_host(host);
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_TRUE(simulation->get_metadata_loss().run_partial_recovery(lost_hosts));
+  ASSERT_TRUE(simulation->run_for(10s));
+  const KeyValue generation = cluster->environment.etcd.read(metadata::kGenerationKey);
+  EXPECT_FALSE(metadata::decode_generation(generation).record.may_lack_volumes());
+
+  simulation->get_operator().force_deletion(*volume);
+  ASSERT_TRUE(simulation->run_for(20s));
+  EXPECT_NE(read_entry(*volume).revision, 0);
+  EXPECT_THAT(std::string(simulation->get_operator().get_last_status().message()),
+              testing::HasSubstr("had clones"));
 }
 
 TEST_P(CloneScenarioTest, DeletionNeedsTheAnswersOfItsMembers) {

@@ -96,6 +96,14 @@ std::set<std::string> list_known_hosts(const RecoveryFacts& facts, const Decided
   return hosts;
 }
 
+// The operator may have undone that command in revisions that etcd has lost.
+bool is_declared_lost(const RecoveryFacts& facts, const std::string& host) {
+  const auto policy = metadata::decode_value<proto::HostPolicy>(
+      find_entry(facts.etcd, metadata::get_host_policy_key(host)));
+  return policy.ok() && policy->is_retiring() && policy->is_declared_lost() && !facts.has_loss &&
+         !facts.inventories.contains(host);
+}
+
 HostDecision decide_host(const RecoveryFacts& facts, const DecidedVolumes& volumes,
                          const std::string& host) {
   HostDecision decision = facts.inventories.contains(host)

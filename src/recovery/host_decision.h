@@ -27,6 +27,8 @@ struct HostDecision {
 
 // Returns the hosts that any source names.
 std::set<std::string> list_known_hosts(const RecoveryFacts& facts, const DecidedVolumes& volumes);
+// True if the host has been down ever since its `host remove`, which may still wait for a volume.
+bool is_declared_lost(const RecoveryFacts& facts, const std::string& host);
 HostDecision decide_host(const RecoveryFacts& facts, const DecidedVolumes& volumes,
                          const std::string& host);
 

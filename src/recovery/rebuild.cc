@@ -200,7 +200,10 @@ RebuiltMetadata rebuild_metadata(const Snapshot& etcd, const Snapshot& backup,
   int unlisted_host_count = 0;  // Of the hosts whose replicas etcd may not list.
   for (const std::string& host : list_known_hosts(facts, volumes)) {
     const HostDecision decision = decide_host(facts, volumes, host);
-    if (decision.is_unsurveyed && decision.may_serve_omitted_volumes) ++unlisted_host_count;
+    // A removal cannot finish while `may_lack_volumes` prevents the deletion of the host's volumes.
+    if (decision.is_unsurveyed && decision.may_serve_omitted_volumes &&
+        !is_declared_lost(facts, host))
+      ++unlisted_host_count;
     write_host(host, decision, result);
   }
   result.may_lack_volumes = unlisted_host_count >= kCopyCount;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/generation.h"
+#include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_records.h"
@@ -535,6 +536,39 @@ TEST_F(PartialRebuildTest, RepetitionKeepsTheHostsOfOmittedVolumesUntilTheyAreSu
   rebuild();
   EXPECT_FALSE(result.may_lack_volumes);
   EXPECT_TRUE(result.obsolete_keys.contains(metadata::get_omitted_volumes_key("host2")));
+}
+
+TEST_F(PartialRebuildTest, HostThatIsDeclaredLostCountsAsRemoved) {
+  const Inventories all_inventories = inventories;
+  add_replicas(make_record(1, 10, {0, 2, 3, 4}));
+  lose_hosts({2, 3, 4});
+  rebuild();
+  open_generation();
+  proto::HostPolicy policy;
+  const auto may_lack_volumes = [&] {
+    const std::string key = metadata::get_host_policy_key("host2");
+    etcd[key] = {key, metadata::encode_value(policy), 4};
+    rebuild();
+    return result.may_lack_volumes;
+  };
+  policy.set_is_draining(true);
+  policy.set_is_retiring(true);
+  EXPECT_TRUE(may_lack_volumes());
+  policy.set_is_declared_lost(true);
+  EXPECT_FALSE(may_lack_volumes());
+
+  // The host answers, but has not read its store.
+  inventories["host2"] = all_inventories.at("host2");
+  inventories["host2"].clear_store_ids();
+  inventories["host2"].add_stores()->set_id(99);
+  EXPECT_TRUE(may_lack_volumes());
+  inventories.erase("host2");
+
+  proto::Generation generation =
+      metadata::decode_generation(etcd.at(metadata::kGenerationKey)).record;
+  generation.set_is_frozen(true);
+  etcd[metadata::kGenerationKey].value = metadata::encode_value(generation);
+  EXPECT_TRUE(may_lack_volumes());
 }
 
 TEST_F(PartialRebuildTest, AttachmentOfAnUnknownVolumeEndsOnlyIfAllOfItsHostsAreSurveyed) {

@@ -159,3 +159,26 @@ def test_unproven_volume_with_an_attached_snapshot_is_deleted(cluster, tmp_path)
         cluster.run(f"snapshot detach image@v1 --host {survivor}")
     run_incomplete_salvage(volume, f"--output {tmp_path / 'image.raw'}")
     volume.run("delete", "--force")
+
+
+@pytest.mark.cluster(nodes=7, replacement_delay=600)
+def test_unproven_volume_with_a_snapshot_is_deleted_while_its_hosts_are_being_removed(cluster):
+    volume = create_filled_guest(cluster, MIB, "image").volume
+    volume.wait_until_converged()
+    cluster.run("snapshot create image@v1")
+    volume.run("detach")
+    member_hosts = {member["host"] for member in volume.get_status()["members"]}
+    lost_hosts = sorted(member_hosts - {"host0"})[:3]
+    cluster.kill(*lost_hosts)
+    replace_etcd(cluster)
+    recover_metadata(cluster, lost_hosts)
+    for host in lost_hosts:
+        with pytest.raises(CommandError, match="image"):
+            cluster.run(f"host remove {host} --timeout 1")
+    with pytest.raises(CommandError, match="may have clones"):
+        volume.run("delete", "--force")
+
+    recover_metadata(cluster, lost_hosts)
+    volume.run("delete", "--force")
+    for host in lost_hosts:
+        cluster.run(f"host remove {host}")
