@@ -167,3 +167,22 @@ Thousands of writes/s; `busy` offers 80, copied at a fixed 30 MiB/s, and had a b
 | A post wakes its thread before the sends | 39, 26 | 217, 231 |
 
 Each migration must wake an idle virtual core, which I infer is slow while the hypervisor is busy. No variant reached the offered rate. One volume's peak was too noisy to show a cause.
+
+A VM without steal repeated this, with two more variants. `busy` then kept up with the defaults, which took the priority: 11 ms and 33 s. So the backlog needs steal as well.
+The first two columns took turns in one cluster each, and omit a turn's first second for `busy`. The others are single runs, with `real` at a scale of 0.35.
+
+| Variant | `busy` at 30 MiB/s: p50; p99, ms | One host's peak, 1,000 writes/s | `busy`: p99, ms; until local, s | `real`; with a shared generator: p99, ms |
+|---|---|---|---|---|
+| Real-time with migration; the defaults for the peak and `real` | 1.3 to 1.7; 6 to 11 | 289, 214, 233 | 13; 33 | Not run; 5.5 |
+| No priority | **0.3 to 0.5; 1 to 3** | 282, 284, 275 | **4.2; 20** | |
+| No migration | 0.5 to 1.2; 51 to 70 | 280, 289, 258 | | |
+| Migrations take at most 5% of the time | 1.1 to 1.5; 6 to 12 | 279, 283, 226 | 9.7; 44 | 1.2; 5.7 |
+| A migration after 8 ms | 0.7 to 0.9; 6 to 9 | | | |
+| No priority for a thread that is 85% busy | 7.6 to 104; 67 to 344 | 284, 293, 223 | | 4.3 |
+| Sends above 6 KiB on workers | | 294, 295, 257 | | |
+| No delay window | | 224, 233, 228 | | |
+
+- **`busy` should never take the priority,** and the threshold of 13% does not keep it from doing so. It took it in three of four runs with the defaults.
+- An interval of 8 ms halves its median at the same p99. It was not run in `real`, where 4 ms let a shared generator fall behind on another machine. The bound of 5% was not run under steal, for which it is meant.
+- One volume's peak was 123 to 155 in every variant, so its loss is unexplained. Beside light neighbours it was 118 to 139 without the delay window, and 78 to 103 in all other variants.
+  So that loss comes from the window, whose rules [changed](delay-window.md).
