@@ -60,8 +60,15 @@ ElevatedPriority::ElevatedPriority()
   if (!is_real_time_permitted_) try_set_attributes(kShortSlice);
 }
 
-void ElevatedPriority::enforce_budget() {
+void ElevatedPriority::enforce_budget(bool has_work) {
   if (!is_real_time_permitted_) return;
+  charge_processor_time();
+  if (time_on_core_ < (has_work ? kMaxMigrationInterval : kMigrationInterval)) return;
+  time_on_core_ = {};
+  migrate_thread();
+}
+
+void ElevatedPriority::charge_processor_time() {
   const auto now = std::chrono::steady_clock::now();
   if (!has_budget_ && process_budget.is_full(now)) {
     has_budget_ = true;
@@ -75,7 +82,8 @@ void ElevatedPriority::enforce_budget() {
   }
   charged_processor_time_ += used_time;
   has_budget_ = process_budget.consume_time(now, used_time, core_count_);
-  has_budget_ ? migrate_thread() : update_policy();
+  time_on_core_ += used_time;
+  if (!has_budget_) update_policy();
 }
 
 void ElevatedPriority::set_suspended(bool is_suspended) {
@@ -85,6 +93,7 @@ void ElevatedPriority::set_suspended(bool is_suspended) {
 
 void ElevatedPriority::update_policy() {
   charged_processor_time_ = get_processor_time();
+  time_on_core_ = {};
   try_set_attributes(is_suspended_ || !has_budget_ ? kShortSlice : kRealTime);
 }
 

@@ -18,11 +18,13 @@ void reset_thread_priority();
 //
 // Linux wakes a real-time thread on its last core even beside idle ones, and takes tens of
 // milliseconds to move the thread that it preempts. So this one migrates after each
-// kMigrationInterval of its CPU time, which bounds that thread's wait.
+// kMigrationInterval of its CPU time, as soon as it has no work. That bounds that thread's wait.
 class ElevatedPriority {
  public:
   // A migration delays requests by up to 100 us. At twice this interval, a guest can fall behind.
   static constexpr std::chrono::nanoseconds kMigrationInterval = std::chrono::milliseconds(2);
+  // Applies even with work, so that a backlog costs a quarter of the migrations.
+  static constexpr std::chrono::nanoseconds kMaxMigrationInterval = 4 * kMigrationInterval;
 
   ElevatedPriority();
   ElevatedPriority(const ElevatedPriority&) = delete;
@@ -33,11 +35,14 @@ class ElevatedPriority {
   // Whether the thread has real-time priority unless it is suspended.
   bool is_real_time_available() const { return is_real_time_permitted_ && has_budget_; }
   // The thread calls this after each unit of work. Usually it only reads the clock.
-  void enforce_budget();
+  void enforce_budget(bool has_work = false);
+  // Whether the next enforce_budget() without work migrates the thread.
+  bool is_migration_due() const { return time_on_core_ >= kMigrationInterval; }
   // A suspended thread has no real-time priority.
   void set_suspended(bool is_suspended);
 
  private:
+  void charge_processor_time();
   void update_policy();
 
   const bool is_real_time_permitted_;
@@ -46,6 +51,7 @@ class ElevatedPriority {
   bool has_budget_ = true;
   std::chrono::steady_clock::time_point next_sample_time_;
   std::chrono::nanoseconds charged_processor_time_ = get_processor_time();
+  std::chrono::nanoseconds time_on_core_{};  // Charged since the last migration or policy change.
 };
 
 }  // namespace remora

@@ -47,6 +47,22 @@ TEST(ThreadPriorityTest, RealTimeThreadLeavesItsCoreAfterEachIntervalAndKeepsIts
   EXPECT_EQ(get_thread_cores(), cores);
 }
 
+// P38: migrations lowered the rate of a thread that already had a backlog.
+TEST(ThreadPriorityTest, ThreadWithWorkPostponesItsMigrationForABoundedTime) {
+  ElevatedPriority priority;
+  if (!priority.is_real_time_permitted() || get_thread_cores().size() < 4)
+    GTEST_SKIP() << "requires CAP_SYS_NICE and four cores";
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+  for (const bool is_due : {true, false, true}) {
+    while (priority.is_migration_due() != is_due) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "is_due=" << is_due;
+      priority.enforce_budget(/*has_work=*/true);
+    }
+  }
+  priority.enforce_budget(/*has_work=*/false);
+  EXPECT_FALSE(priority.is_migration_due());
+}
+
 TEST(ThreadPriorityTest, WorkerInheritsNeitherThePriorityNorTheCoreOfItsCreator) {
   const std::jthread creator([] {
     const CoreSet all_cores = get_thread_cores();
