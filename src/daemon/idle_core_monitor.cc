@@ -17,8 +17,8 @@ constexpr Duration kMinRunnableTime = 40ms;
 }  // namespace
 
 IdleCoreMonitor::Totals IdleCoreMonitor::sum_totals(std::string_view statistics,
-                                                    const LoopThreadUsages& usages) const {
-  Totals totals;
+                                                    const LoopThreadUsage& io_usage) const {
+  Totals totals{.io_usage = io_usage};
   std::istringstream lines{std::string(statistics)};
   for (std::string line; std::getline(lines, line) && line.starts_with("cpu");) {
     if (line.starts_with("cpu ")) continue;
@@ -30,18 +30,14 @@ IdleCoreMonitor::Totals IdleCoreMonitor::sum_totals(std::string_view statistics,
     for (int64_t& count : tick_counts) fields >> count;
     if (!cores_.contains(core)) continue;
     totals.idle_time += (tick_counts[3] + tick_counts[4]) * kTickDuration;
+    totals.stolen_time += tick_counts[7] * kTickDuration;
     totals.core_time += std::reduce(tick_counts.begin(), tick_counts.end()) * kTickDuration;
-  }
-  for (const auto& [name, usage] : usages) {
-    if (!name.starts_with("io")) continue;
-    totals.io_usage.running_time += usage.running_time;
-    totals.io_usage.waiting_time += usage.waiting_time;
   }
   return totals;
 }
 
-HostLoad IdleCoreMonitor::sample_load(std::string_view statistics, const LoopThreadUsages& usages) {
-  const Totals last = sum_totals(statistics, usages);
+HostLoad IdleCoreMonitor::sample_load(std::string_view statistics, const LoopThreadUsage& io_usage) {
+  const Totals last = sum_totals(statistics, io_usage);
   const auto compute_idle_percent = [&](const Totals& start) -> int64_t {
     const Duration core_time = last.core_time - start.core_time;
     return core_time > 0s ? 100 * (last.idle_time - start.idle_time) / core_time : 0;
@@ -54,10 +50,13 @@ HostLoad IdleCoreMonitor::sample_load(std::string_view statistics, const LoopThr
     const int64_t idle_percent = compute_idle_percent(first);
     const Duration running_time = last.io_usage.running_time - first.io_usage.running_time;
     const Duration waiting_time = last.io_usage.waiting_time - first.io_usage.waiting_time;
+    const Duration busy_time = last.core_time - last.idle_time - (first.core_time - first.idle_time);
+    const int64_t min_wait_percent =
+        kMinWaitPercent + 100 * (last.stolen_time - first.stolen_time) / std::max(busy_time, kTickDuration);
     bool is_low = idle_percent >= (is_load_low_ ? kMinIdlePercent : required_idle_percent_);
     if (is_load_low_ && running_time + waiting_time >= kMinRunnableTime)
       is_low =
-          idle_percent >= kMaxIdlePercent || 100 * waiting_time < kMinWaitPercent * running_time;
+          idle_percent >= kMaxIdlePercent || 100 * waiting_time < min_wait_percent * running_time;
     if (std::exchange(is_load_low_, is_low) != is_low) {
       // Only the last sample counts, because the window can start before the load.
       required_idle_percent_ = std::clamp<int64_t>(last_idle_percent + kIdleIncreasePercent,

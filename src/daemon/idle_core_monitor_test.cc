@@ -10,21 +10,21 @@ using enum HostLoad;
 
 class IdleCoreMonitorTest : public testing::Test {
  protected:
-  // Each sample lasts one second. Core 0 is idle, and the thread bulk0 waits.
+  // Each sample lasts one second. Core 0 is idle.
   HostLoad add_samples(int idle_percent, Duration running_time, Duration waiting_time,
                        size_t sample_count = 2 * IdleCoreMonitor::kWindowSampleCount) {
     HostLoad load{};
     for (size_t index = 0; index < sample_count; ++index) {
-      busy_count += 100 - idle_percent;
+      busy_count += 100 - idle_percent - stolen_percent;
+      stolen_count += stolen_percent;
       idle_count += idle_percent;
-      usages["io0"].running_time += running_time;
-      usages["io0"].waiting_time += waiting_time;
-      usages["bulk0"].waiting_time += 1s;
+      usage.running_time += running_time;
+      usage.waiting_time += waiting_time;
       load =
           monitor.sample_load(fmt::format("cpu  1 0 0 {2} 0 0 0 0 0 0\ncpu0 0 0 0 {2} 0 0 0 0 0 0\n"
-                                          "cpu1 {0} 0 0 {1} 0 0 0 0 {0} 0\nintr 1\n",
-                                          busy_count, idle_count, 1000 * idle_count),
-                              usages);
+                                          "cpu1 {0} 0 0 {1} 0 0 0 {3} {0} 0\nintr 1\n",
+                                          busy_count, idle_count, 1000 * idle_count, stolen_count),
+                              usage);
     }
     return load;
   }
@@ -32,7 +32,9 @@ class IdleCoreMonitorTest : public testing::Test {
   IdleCoreMonitor monitor{{1}};
   int busy_count = 0;
   int idle_count = 0;
-  LoopThreadUsages usages;
+  int stolen_percent = 0;
+  int stolen_count = 0;
+  LoopThreadUsage usage;
 };
 
 TEST_F(IdleCoreMonitorTest, FollowsTheWaitUpAndTheIdleShareDown) {
@@ -45,7 +47,7 @@ TEST_F(IdleCoreMonitorTest, FollowsTheWaitUpAndTheIdleShareDown) {
   for (const Row& row : {Row{35, 500ms, 0ms, kHigh},
                          {5, 500ms, 0ms, kSaturated},
                          {45, 500ms, 0ms, kLow},
-                         {5, 1000ms, 50ms, kLow},  // Polling has filled the cores.
+                         {5, 1000ms, 25ms, kLow},  // Polling has filled the cores.
                          {80, 500ms, 100ms, kLow},
                          {50, 500ms, 100ms, kHigh},
                          {55, 500ms, 0ms, kHigh},  // Only the priority has ended the wait.
@@ -64,9 +66,17 @@ TEST_F(IdleCoreMonitorTest, FollowsTheWaitUpAndTheIdleShareDown) {
 TEST_F(IdleCoreMonitorTest, IgnoresShortBurstsOfLoad) {
   ASSERT_EQ(add_samples(60, 500ms, 0ms), kLow);
   for (int burst_index = 0; burst_index < 3; ++burst_index) {
-    EXPECT_EQ(add_samples(0, 500ms, 100ms, IdleCoreMonitor::kWindowSampleCount / 2), kLow);
+    EXPECT_EQ(add_samples(0, 500ms, 40ms, IdleCoreMonitor::kWindowSampleCount / 2), kLow);
     EXPECT_EQ(add_samples(60, 500ms, 0ms), kLow);
   }
+}
+
+TEST_F(IdleCoreMonitorTest, IgnoresTheWaitsThatStolenTimeExplains) {
+  ASSERT_EQ(add_samples(50, 500ms, 0ms), kLow);
+  stolen_percent = 10;
+  ASSERT_EQ(add_samples(50, 500ms, 0ms), kLow);
+  EXPECT_EQ(add_samples(50, 500ms, 100ms), kLow);
+  EXPECT_EQ(add_samples(50, 500ms, 150ms), kHigh);
 }
 
 TEST_F(IdleCoreMonitorTest, UnreadableStatisticsShowNoIdleCores) {

@@ -55,8 +55,13 @@ bool VolumeLoops::drop_callbacks() {
 }
 
 void VolumeLoops::sample_idle_cores() {
-  const HostLoad load = idle_core_monitor_.sample_load(read_file("/proc/stat").value_or(""),
-                                                       read_loop_thread_usages());
+  LoopThreadUsage total;
+  for (const Reactor* reactor : reactors_) {
+    const LoopThreadUsage usage = reactor->get_long_wait_usage();
+    total.running_time += usage.running_time;
+    total.waiting_time += usage.waiting_time;
+  }
+  const HostLoad load = idle_core_monitor_.sample_load(read_file("/proc/stat").value_or(""), total);
   for (Reactor* reactor : reactors_) reactor->set_host_load(load);
   idle_core_timer_.start(kIdleCoreSampleInterval, [this] { sample_idle_cores(); });
 }

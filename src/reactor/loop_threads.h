@@ -19,5 +19,7 @@ using LoopThreadUsages = std::map<std::string, LoopThreadUsage>;  // By name.
 void register_loop_thread(const std::string& name);
 // Omits the threads that have exited.
 LoopThreadUsages read_loop_thread_usages();
+// Of the calling thread, in one system call. Zero if Linux provides no statistics.
+LoopThreadUsage read_own_usage();
 
 }  // namespace remora

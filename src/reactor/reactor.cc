@@ -80,7 +80,7 @@ void Reactor::run() {
   Reactor* const outer_reactor = std::exchange(running_reactor, this);
   while (!is_stop_requested_.load(std::memory_order_acquire)) {
     run_iteration();
-    if (priority_) priority_->enforce_budget();
+    if (priority_) priority_->enforce_budget(/*has_work=*/has_found_event() || has_queued_callbacks());
   }
   priority_.reset();
   running_reactor = outer_reactor;
@@ -198,6 +198,7 @@ bool Reactor::is_polling_requested(Instant now) {
 
 bool Reactor::apply_scheduling_policy(Instant now, bool has_frequent_events) {
   if (!priority_) return has_frequent_events;
+  if (long_wait_meter_.needs_sample(now)) long_wait_meter_.record_sample(now, read_own_usage());
   const bool is_requested = is_polling_requested(now);
   const bool has_high_load = load_detector_.has_high_load(now, get_busy_duration());
   const SchedulingAction action = choose_scheduling_action(
@@ -212,7 +213,7 @@ bool Reactor::apply_scheduling_policy(Instant now, bool has_frequent_events) {
 
 bool Reactor::prepare_wait() {
   const Instant now = get_time();
-  const bool has_event = !ready_events_.empty() || has_polled_event_;
+  const bool has_event = has_found_event();
   if (has_event) last_event_time_ = now;
   const bool is_busy =
       scheduling_mode_ != SchedulingMode::kNormal && polling_policy_.should_poll(now);
@@ -223,6 +224,8 @@ bool Reactor::prepare_wait() {
     if (!has_event && !has_queued_callbacks()) sched_yield();
     return false;
   }
+  // Only an iteration that does not sleep can show that the thread has no work.
+  if (priority_ && priority_->is_migration_due()) return false;
   return !has_queued_callbacks() && timers_.get_next_deadline().value_or(Instant::max()) > now;
 }
 
@@ -270,7 +273,7 @@ void Reactor::dispatch_events(bool may_sleep) {
   const Instant now = get_time();
   stall_detector_.skip_to(now);
   if (now - kMinSleepDuration > sleep_time) stall_detector_.record_sleep();
-  if (!ready_events_.empty() || has_polled_event_) polling_policy_.record_event(now);
+  if (has_found_event()) polling_policy_.record_event(now);
   for (const epoll_event& event : ready_events_) {
     if (auto* handler = static_cast<DescriptorHandler*>(event.data.ptr)) {
       const std::type_info& type = handler->get_type();

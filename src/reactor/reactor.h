@@ -15,6 +15,7 @@
 #include "base/worker_pool.h"
 #include "os/file_descriptor.h"
 #include "reactor/io_loop.h"
+#include "reactor/long_wait_meter.h"
 #include "reactor/polling_policy.h"
 #include "reactor/scheduling_policy.h"
 #include "reactor/stall_detector.h"
@@ -68,6 +69,8 @@ class Reactor final : public IoLoop {
   void add_disk_requests(int count) { disk_request_count_ += count; }
   // The total duration of its handlers. Thread-safe.
   Duration get_busy_duration() const { return stall_detector_.get_busy_duration(); }
+  // Zero unless the thread has a shared core. Thread-safe.
+  LoopThreadUsage get_long_wait_usage() const { return long_wait_meter_.get_usage(); }
 
   Instant get_time() override { return read_boot_time(); }
   WallTime get_wall_time() override { return std::chrono::system_clock::now(); }
@@ -113,6 +116,7 @@ class Reactor final : public IoLoop {
   // Sets the thread's priority. Returns whether it polls.
   bool apply_scheduling_policy(Instant now, bool has_frequent_events);
   bool is_polling_requested(Instant now);
+  bool has_found_event() const { return !ready_events_.empty() || has_polled_event_; }
   void run_iteration();
   void run_queued_callbacks();
   // Returns whether the next wait may block. Yields the core if the reactor is polling.
@@ -139,6 +143,7 @@ class Reactor final : public IoLoop {
   std::optional<ElevatedPriority> priority_;  // During run().
   PollingPolicy polling_policy_;
   HighLoadDetector load_detector_;
+  LongWaitMeter long_wait_meter_;
   int disk_request_count_ = 0;
   uint64_t polling_request_count_ = 0;  // The thread's, at the last iteration.
   Instant polling_end_time_;            // Of the last of those requests.
