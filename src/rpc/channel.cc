@@ -36,6 +36,7 @@ struct PendingCall {
   EventLoop::TimerId timer_id = 0;
   Instant start_time;
   Channel::RawCompletion done;
+  bool is_throttled = false;
 };
 
 }  // namespace
@@ -60,14 +61,16 @@ class Channel::Connection final : public StreamHandler,
 
   void start_call(const RawMethod& method, Payload request, Duration timeout, RawCompletion done) {
     connect();
-    PendingCall call{++last_request_id_, method.name, 0, loop_.get_time(), std::move(done)};
+    PendingCall call{++last_request_id_, method.name,     0,
+                     loop_.get_time(),   std::move(done), method.is_throttled};
     if (absl::Status status = check_frame_size(request); !status.ok()) {
       call.timer_id = loop_.start_timer(loop_.get_time(), [this, id = call.request_id, status] {
         fail_call(id, set_outcome(status, ErrorOutcome::kNotApplied));
       });
     } else {
       if (timeout != kNoTimeout)
-        call.timer_id = start_timeout(call.request_id, timeout, method.tolerates_queueing);
+        call.timer_id =
+            start_timeout(call.request_id, call.start_time, timeout, method.tolerates_queueing);
       if (stream_) write_request({FrameKind::kRequest, method.id, call.request_id, request});
     }
     calls_.emplace(last_request_id_, std::move(call));
@@ -125,19 +128,24 @@ class Channel::Connection final : public StreamHandler,
       write_frame(*stream_, {.code = kPollingMethodId});
   }
 
-  EventLoop::TimerId start_timeout(RequestId request_id, Duration timeout,
+  EventLoop::TimerId start_timeout(RequestId request_id, Instant start_time, Duration timeout,
                                    bool tolerates_queueing) {
-    return loop_.start_timer(
-        loop_.get_time() + timeout, [=, this, answered_id = highest_answered_id_] {
-          if (tolerates_queueing && answered_id < highest_answered_id_ &&
-              highest_answered_id_ < request_id) {
-            calls_.at(request_id).timer_id = start_timeout(request_id, timeout, tolerates_queueing);
-            return;
-          }
-          fail_call(request_id, set_outcome(absl::DeadlineExceededError(fmt::format(
-                                                "no reply within {} ms", timeout / 1ms)),
-                                            ErrorOutcome::kUnknown));
-        });
+    return loop_.start_timer(start_time + timeout, [=, this, answered_id = highest_answered_id_] {
+      PendingCall& call = calls_.at(request_id);
+      if (call.is_throttled && throttled_reply_time_ > loop_.get_time() - timeout) {
+        call.timer_id =
+            start_timeout(request_id, throttled_reply_time_, timeout, tolerates_queueing);
+        return;
+      }
+      if (tolerates_queueing && answered_id < highest_answered_id_ &&
+          highest_answered_id_ < request_id) {
+        call.timer_id = start_timeout(request_id, loop_.get_time(), timeout, tolerates_queueing);
+        return;
+      }
+      fail_call(request_id, set_outcome(absl::DeadlineExceededError(
+                                            fmt::format("no reply within {} ms", timeout / 1ms)),
+                                        ErrorOutcome::kUnknown));
+    });
   }
 
   // At most doubles the estimate, so that one slow call hardly delays the probes of the next.
@@ -225,6 +233,7 @@ class Channel::Connection final : public StreamHandler,
         }
         if (auto call = take_call(frame->request_id)) {
           record_latency(*call);
+          if (call->is_throttled) throttled_reply_time_ = loop_.get_time();
           call->done(absl::OkStatus(), frame->payload);
         }
         break;
@@ -303,6 +312,7 @@ class Channel::Connection final : public StreamHandler,
   std::optional<ClockSample> clock_sample_;  // From the current stream.
   RequestId last_request_id_;
   RequestId highest_answered_id_;
+  Instant throttled_reply_time_ = Instant::min();  // See RawMethod::is_throttled.
   Timer failure_timer_;  // With a stream: the keepalive interval. Without: kUnknownAddressDelay.
   Timer hold_timer_;     // Runs while the output of `stream_` is held.
   uint64_t polling_request_count_ = polling_requests.guest_count;  // Those that were forwarded.

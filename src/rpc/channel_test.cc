@@ -113,6 +113,27 @@ TEST_F(ChannelTest, HeartbeatTimesOutOnlyOnceTheQueueBeforeItHasStoppedAdvancing
   EXPECT_TRUE(absl::IsDeadlineExceeded(results.back().status));
 }
 
+// G145, G165: slices expired in a source's queue, which then served them and their repetitions.
+TEST_F(ChannelTest, SliceTimesOutOnlyOnceTheServerAnswersNoOtherSlice) {
+  server->add_raw_handler(
+      kFill, [this](Payload, Responder responder) { responders.push_back(std::move(responder)); });
+  for (int index = 0; index < 10; ++index) start_call(kFill, "slice", 50ms);
+  start_call(kAppend, "append");
+  ASSERT_TRUE(wait_for_responders(11));
+  for (int index = 9; index >= 2; --index) {
+    responders[index].reply();
+    scheduler.run_for(30ms);
+  }
+  ASSERT_EQ(results.size(), 8);
+  for (const auto& result : results) EXPECT_EQ(result.status, absl::OkStatus());
+  // Neither an error nor another method's reply shows that the queue advances.
+  responders[1].fail(absl::DataLossError("damaged"));
+  responders[10].reply();
+  scheduler.run_for(30ms);
+  ASSERT_EQ(results.size(), 11);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(results.back().status));
+}
+
 TEST_F(ChannelTest, ConnectionFailureFailsCallsInOrderWithoutResending) {
   for (int index = 0; index < 100; ++index) start_call(kAppend, std::to_string(index), 10s);
   ASSERT_TRUE(wait_for_responders(100));

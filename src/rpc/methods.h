@@ -123,6 +123,9 @@ struct RawMethod {
   // been.
   bool tolerates_queueing = false;
   bool has_deadline = false;  // See rpc/deadline.h.
+  // The server answers at a limited rate and in any order, so a repeated call would only lengthen
+  // its queue. The timeout counts from the last successful reply to such a call of the channel.
+  bool is_throttled = false;
 };
 
 template <class Request, class Response>
@@ -147,7 +150,7 @@ inline constexpr Method<proto::InspectReplicaRequest, proto::Empty> kCheckStore{
 inline constexpr Method<proto::HeartbeatRequest, proto::Empty> kRelayHeartbeat{{109, "relay heartbeat", kHosts}};
 // Succeeds if the attachment serves its volume, without reading etcd.
 inline constexpr Method<proto::CountConnectionsRequest, proto::Empty> kCheckServing{{105, "check serving", kHosts}};
-inline constexpr Method<proto::FillRequest, proto::FillResponse> kFill{{6, "fill", kHosts | kVolumeManagers}};
+inline constexpr Method<proto::FillRequest, proto::FillResponse> kFill{{.id = 6, .name = "fill", .roles = kHosts | kVolumeManagers, .is_throttled = true}};
 inline constexpr Method<proto::PrepareHandoverRequest, proto::PrepareHandoverResponse> kPrepareHandover{{7, "prepare handover", kHosts}};
 inline constexpr Method<proto::ReleaseRequest, proto::ReleaseResponse> kRelease{{8, "release", kHosts}};
 

@@ -145,6 +145,22 @@ TEST_P(FillTest, NoSliceIsCancelledWhileAllSourcesAreBusy) {
   EXPECT_GT(fill->get_totals().byte_count, 0);
 }
 
+// G165: each slice expired in the source's queue, and its repetition joined the end of that queue.
+TEST_P(FillTest, CompletesAlthoughTheSourcesQueueOutlastsTheTimeout) {
+  CopyRateController slow_controller{process, {16 * kKiB, 16 * kKiB}};
+  CopyThrottle slow_throttle{process, slow_controller};
+  fill_sources.clear();
+  for (Replica* source : sources) fill_sources.emplace_back(*source, slow_throttle);
+  for (uint64_t chunk = 0; chunk < 48; ++chunk)
+    write_to_sources(get_first_block(ChunkIndex(chunk)), kMaxTransferBlocks);
+  // The chunks are 384 s of the source's rate.
+  for (int second = 0; second < 450; ++second) {
+    fill->set_order(order, proto::ROLE_FULL);
+    scheduler.run_for(1s);
+  }
+  EXPECT_GE(target->get_coverage().get_complete_through(), kOrderedSequence);
+}
+
 TEST_P(FillTest, MissedReadsGoFirstAndThenHotChunks) {
   for (const uint64_t chunk : {10, 20, 30, 40}) {
     write_to_sources(get_first_block(ChunkIndex(chunk)), kMaxTransferBlocks);
