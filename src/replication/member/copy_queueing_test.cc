@@ -11,7 +11,6 @@ namespace remora {
 namespace {
 
 constexpr uint64_t kSliceBytes = 128 * kKiB;
-constexpr int kSlicesInFlight = 32;
 
 struct QueueingCase {
   const char* name;
@@ -85,7 +84,7 @@ TEST_P(CopyQueueingTest, CopiesUseSpareCapacityAndBoundTheP99) {
   repeat_randomly(GetParam().guest_requests_per_second, [this] { start_guest_request(); });
   repeat_randomly(GetParam().stalls_per_second, [this] { enqueue_work(3ms); });
   const double p99_before = measure_p99_seconds(20s);
-  for (int index = 0; index < kSlicesInFlight; ++index) copy_continuously();
+  for (int index = 0; index < CopyThrottle::kMaxStoreRequestCount; ++index) copy_continuously();
   const double p99_ratio = measure_p99_seconds(20s) / p99_before;
   const double copy_mib_per_second = static_cast<double>(copied_bytes) / kMiB / 20;
   fmt::print("p99_before_ms={:.2f} p99_ratio={:.2f} copy_mib_per_second={:.0f}\n", p99_before * 1e3,

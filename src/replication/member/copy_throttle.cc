@@ -22,6 +22,9 @@ constexpr Duration kPausePollInterval = 10ms;
 constexpr Duration kTargetStoreLatency = 8ms;
 // Their latency then sets the rate, and unlike that target it tells a queue from a slow host.
 constexpr int kMinStoreRequestCountWithGuests = 16;
+// During a stall of the store, slices keep arriving at the rate, and guests' requests then wait
+// behind all of them.
+constexpr int kMaxStoreRequestCountWithGuests = 32;
 
 // The rate is the bottleneck unless slices leave this fraction of it unused.
 constexpr double kMaxUnusedFraction = 0.25;
@@ -162,10 +165,10 @@ void CopyThrottle::finish_store_request(Instant start_time) {
   } else if (store_request_count_ >= store_request_limit_) {
     store_request_limit_ += 0.5;
   }
+  const bool has_guests = controller_.has_guests(now);
   store_request_limit_ = std::clamp<double>(
-      store_request_limit_,
-      controller_.has_guests(now) ? kMinStoreRequestCountWithGuests : kMinStoreRequestCount,
-      kMaxStoreRequestCount);
+      store_request_limit_, has_guests ? kMinStoreRequestCountWithGuests : kMinStoreRequestCount,
+      has_guests ? kMaxStoreRequestCountWithGuests : kMaxStoreRequestCount);
   --store_request_count_;
   if (!timer_.is_running()) schedule_waiters();
 }
