@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "base/thread_cores.h"
 #include "base/types.h"
 
 namespace remora {
@@ -24,8 +25,13 @@ class ThreadRing {
   io_uring* open_ring() {
     constexpr unsigned kFlags =
         IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_SUBMIT_ALL;
-    is_open_ = is_open_ || io_uring_queue_init(kMaxTransferBlocks, &ring_, kFlags) == 0;
-    return is_open_ ? &ring_ : nullptr;
+    if (is_open_) return &ring_;
+    if (io_uring_queue_init(kMaxTransferBlocks, &ring_, kFlags) != 0) return nullptr;
+    is_open_ = true;
+    // The kernel's workers would otherwise use every core, the reserved ones included.
+    const cpu_set_t mask = make_affinity_mask(get_thread_cores());
+    io_uring_register_iowq_aff(&ring_, sizeof mask, &mask);
+    return &ring_;
   }
 
  private:
