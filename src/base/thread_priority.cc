@@ -41,6 +41,12 @@ bool try_set_attributes(SchedulingAttributes attributes) {
   return syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
 }
 
+int count_thread_cores() {
+  cpu_set_t mask{};
+  sched_getaffinity(0, sizeof mask, &mask);
+  return std::max(CPU_COUNT(&mask), 1);
+}
+
 }  // namespace
 
 nanoseconds get_processor_time() {
@@ -54,9 +60,7 @@ void reset_thread_priority() {
   if (policy == SCHED_RR || policy == SCHED_OTHER) try_set_attributes({});
 }
 
-ElevatedPriority::ElevatedPriority()
-    : is_real_time_permitted_(try_set_attributes(kRealTime)),
-      core_count_(static_cast<int>(get_thread_cores().size())) {
+ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attributes(kRealTime)) {
   if (!is_real_time_permitted_) try_set_attributes(kShortSlice);
 }
 
@@ -81,7 +85,7 @@ void ElevatedPriority::charge_processor_time() {
     return;
   }
   charged_processor_time_ += used_time;
-  has_budget_ = process_budget.consume_time(now, used_time, core_count_);
+  has_budget_ = process_budget.consume_time(now, used_time, count_thread_cores());
   time_on_core_ += used_time;
   if (!has_budget_) update_policy();
 }

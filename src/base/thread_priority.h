@@ -46,7 +46,6 @@ class ElevatedPriority {
   void update_policy();
 
   const bool is_real_time_permitted_;
-  const int core_count_;
   bool is_suspended_ = false;
   bool has_budget_ = true;
   std::chrono::steady_clock::time_point next_sample_time_;

@@ -12,8 +12,8 @@ namespace {
 
 TEST(ThreadPriorityTest, ThreadThatFillsItsOnlyCoreLosesAndRegainsRealTimePriority) {
   const std::jthread thread([] {
+    ElevatedPriority priority;  // P48: the budget was that of the cores at this time.
     ASSERT_EQ(pin_thread(sched_getcpu()), absl::OkStatus());
-    ElevatedPriority priority;
     if (!priority.is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
     for (const int policy : {SCHED_RR, SCHED_OTHER, SCHED_RR}) {
