@@ -1,5 +1,6 @@
 #include "replication/owner/fair_share.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -173,6 +174,17 @@ TEST_F(FairShareTest, KeepsADatabaseRateAtAHighLatencyThatItDoesNotCause) {
     scheduler.run_for(100 * latency);
     EXPECT_GT(volume.completion_count / 100, 256) << "latency_ms=" << latency / 1ms;
   }
+}
+
+// P37, expected to fail: only its smallest window shows that a high latency is not its own.
+TEST_F(FairShareTest, KeepsADatabaseRateWhenItsLatencyRisesForASecond) {
+  DatabaseVolume volume(process, 2ms);
+  scheduler.run_for(1s);
+  volume.latency = 22ms;
+  scheduler.run_for(1s);
+  volume.latency = 2ms;
+  scheduler.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(volume.max_wait / 1ms, 100) << "P37", "P37");
 }
 
 TEST_F(FairShareTest, KeepsTheQueueShortAfterASlowFirstRequest) {
