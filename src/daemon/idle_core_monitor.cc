@@ -11,7 +11,8 @@ namespace remora {
 namespace {
 
 constexpr Duration kTickDuration = 10ms;  // The unit of /proc/stat.
-// I/O threads that ran and waited for less in a window have woken too rarely to judge the load.
+// I/O threads that ran and waited for less in a window have woken too rarely to judge the load, so
+// the window keeps its start.
 constexpr Duration kMinRunnableTime = 40ms;
 
 }  // namespace
@@ -36,7 +37,8 @@ IdleCoreMonitor::Totals IdleCoreMonitor::sum_totals(std::string_view statistics,
   return totals;
 }
 
-HostLoad IdleCoreMonitor::sample_load(std::string_view statistics, const LoopThreadUsage& io_usage) {
+HostLoad IdleCoreMonitor::sample_load(std::string_view statistics,
+                                      const LoopThreadUsage& io_usage) {
   const Totals last = sum_totals(statistics, io_usage);
   const auto compute_idle_percent = [&](const Totals& start) -> int64_t {
     const Duration core_time = last.core_time - start.core_time;
@@ -50,13 +52,18 @@ HostLoad IdleCoreMonitor::sample_load(std::string_view statistics, const LoopThr
     const int64_t idle_percent = compute_idle_percent(first);
     const Duration running_time = last.io_usage.running_time - first.io_usage.running_time;
     const Duration waiting_time = last.io_usage.waiting_time - first.io_usage.waiting_time;
-    const Duration busy_time = last.core_time - last.idle_time - (first.core_time - first.idle_time);
-    const int64_t min_wait_percent =
-        kMinWaitPercent + 100 * (last.stolen_time - first.stolen_time) / std::max(busy_time, kTickDuration);
-    bool is_low = idle_percent >= (is_load_low_ ? kMinIdlePercent : required_idle_percent_);
-    if (is_load_low_ && running_time + waiting_time >= kMinRunnableTime)
-      is_low =
-          idle_percent >= kMaxIdlePercent || 100 * waiting_time < min_wait_percent * running_time;
+    const Duration busy_time =
+        last.core_time - last.idle_time - (first.core_time - first.idle_time);
+    const int64_t min_wait_percent = kMinWaitPercent + 100 *
+                                                           (last.stolen_time - first.stolen_time) /
+                                                           std::max(busy_time, kTickDuration);
+    if (is_load_low_ && running_time + waiting_time < kMinRunnableTime) {
+      samples_.front() = first;
+      return HostLoad::kLow;
+    }
+    const bool is_low = is_load_low_ ? idle_percent >= kMaxIdlePercent ||
+                                           100 * waiting_time < min_wait_percent * running_time
+                                     : idle_percent >= required_idle_percent_;
     if (std::exchange(is_load_low_, is_low) != is_low) {
       // Only the last sample counts, because the window can start before the load.
       required_idle_percent_ = std::clamp<int64_t>(last_idle_percent + kIdleIncreasePercent,

@@ -18,7 +18,7 @@ class IdleCoreMonitor {
   static constexpr size_t kWindowSampleCount = 8;
   // The I/O threads' long waits, relative to their running time, at which the load is not low. The
   // hypervisor's share of the cores' busy time is added, because no priority shortens those waits.
-  static constexpr int kMinWaitPercent = 5;
+  static constexpr int kMinWaitPercent = 8;
   // The load is low again when the cores' idle share has risen by kIdleIncreasePercent, to within
   // these bounds.
   static constexpr int kMinIdlePercent = 40;
@@ -28,7 +28,8 @@ class IdleCoreMonitor {
 
   explicit IdleCoreMonitor(CoreSet cores) : cores_(std::move(cores)) {}
 
-  // `statistics` is the text of /proc/stat. `io_usage` is the sum of the I/O threads' LongWaitMeters.
+  // `statistics` is the text of /proc/stat. `io_usage` is the sum of the I/O threads'
+  // LongWaitMeters.
   HostLoad sample_load(std::string_view statistics, const LoopThreadUsage& io_usage);
 
  private:

@@ -52,8 +52,8 @@ TEST_F(IdleCoreMonitorTest, FollowsTheWaitUpAndTheIdleShareDown) {
                          {50, 500ms, 100ms, kHigh},
                          {55, 500ms, 0ms, kHigh},  // Only the priority has ended the wait.
                          {60, 500ms, 0ms, kLow},
-                         {45, 1ms, 1ms, kLow},
-                         {15, 1ms, 0ms, kHigh},
+                         {15, 1ms, 0ms, kLow},   // P38: no wait, however few cores are idle.
+                         {15, 2ms, 2ms, kHigh},  // No eight samples have enough time.
                          {35, 1ms, 0ms, kHigh},
                          {40, 1ms, 0ms, kLow},
                          {70, 500ms, 100ms, kHigh},
@@ -66,7 +66,7 @@ TEST_F(IdleCoreMonitorTest, FollowsTheWaitUpAndTheIdleShareDown) {
 TEST_F(IdleCoreMonitorTest, IgnoresShortBurstsOfLoad) {
   ASSERT_EQ(add_samples(60, 500ms, 0ms), kLow);
   for (int burst_index = 0; burst_index < 3; ++burst_index) {
-    EXPECT_EQ(add_samples(0, 500ms, 40ms, IdleCoreMonitor::kWindowSampleCount / 2), kLow);
+    EXPECT_EQ(add_samples(0, 500ms, 60ms, IdleCoreMonitor::kWindowSampleCount / 2), kLow);
     EXPECT_EQ(add_samples(60, 500ms, 0ms), kLow);
   }
 }

@@ -80,7 +80,8 @@ void Reactor::run() {
   Reactor* const outer_reactor = std::exchange(running_reactor, this);
   while (!is_stop_requested_.load(std::memory_order_acquire)) {
     run_iteration();
-    if (priority_) priority_->enforce_budget(/*has_work=*/has_found_event() || has_queued_callbacks());
+    if (priority_)
+      priority_->enforce_budget(/*has_work=*/has_found_event() || has_queued_callbacks());
   }
   priority_.reset();
   running_reactor = outer_reactor;
