@@ -47,7 +47,7 @@ LoopThreadUsages read_loop_thread_usages() {
 }
 
 LoopThreadUsage read_own_usage() {
-  thread_local const FileDescriptor file = open_statistics(gettid());
+  thread_local FileDescriptor file = open_statistics(gettid());
   return read_usage(file).value_or(LoopThreadUsage());
 }
 
