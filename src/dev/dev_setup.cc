@@ -185,6 +185,7 @@ heartbeat-interval: 20
 election-timeout: 100
 auto-compaction-mode: periodic
 auto-compaction-retention: 5m
+snapshot-count: 10000
 experimental-watch-progress-notify-interval: 30000000000  # 30 s
 enable-grpc-gateway: false
 logger: zap
