@@ -10,6 +10,7 @@ snapshots. Concurrent deletions each read, proved and swapped the same record, a
 
 **Fix.** `SnapshotQueue` runs one creation or deletion for each volume at a time, and all at 8 MiB/s. `HistoryCompactor` compacts etcd by bytes. A cluster has at
 most 2^20 snapshots. [etcd-history.md](../etcd-history.md) has the options and the measurements.
+The finder's script now ends with 617 MiB, after 299 s on four shared cores.
 100 concurrent deletions in the simulator took 27,818 etcd requests, and now take fewer than 2,000.
 
 **Cost.** A command can wait for others. After 2 s it is refused without effect, and the CLI repeats it.

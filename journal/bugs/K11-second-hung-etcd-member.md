@@ -11,4 +11,4 @@ within about 23 s. A failover that finds no stream no longer advances the backof
 
 **Cost.** Watches of an overloaded member that delivers nothing move about every 20 s. That was not measured with 1,800 hosts.
 
-**Test.** `WatchLeavesEachMemberThatDeliversNothing`.
+**Test.** `WatchLeavesEachMemberThatDeliversNothing`. The test of the backoff used a silent member, and so asserted this bug. Its member now delivers changes.
