@@ -8,7 +8,7 @@ The placement service changes a volume's snapshots, and needs no owner for that.
 |---|---|---|---|
 | W114 | A member that was silent during `snapshot create` and `delete` of a detached volume kept the deleted blocks, and `verify` reported a data loss. | Heartbeats pass the record to the members beyond the quorum. | `MemberRefresher` compares each member's `snapshots_version` 10 s after a change and at a leader's start, until all have the record. `verify` does so first. |
 | P29 | With the owner down, deleting the newest snapshot freed nothing. | It raises `snapshots_decided_through` once a later write is committed. | The deletion does, from the commit points that three members report. |
-| G115 | After a recovery with the owner down, `snapshot delete` and `volume clone` failed until the replacement delay had passed. | Its takeover opens the recovered record, which members rank below their own until then. | A deputy takes over after 1 s, if nobody has claimed the volume since the recovery. The first version had no delay, and sent one while the guest's host was still starting. |
+| G115 | After a recovery with the owner down, `snapshot delete` and `volume clone` failed until the replacement delay had passed. | Its takeover opens the recovered record, which members rank below their own until then. | A deputy takes over at once, if nobody has claimed the volume since the recovery. |
 | G197 | The same after a host had failed during its takeover. G115's finder predicted it, and a scenario showed it. | The same | A deputy takes over 10 s after that host is seen down. |
 
 | Rejected, by reading | Why |

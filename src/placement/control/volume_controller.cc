@@ -22,8 +22,6 @@ constexpr Duration kReplicaRetryDelay = 1s;
 constexpr Duration kRestartRetryDelay = 2s;
 // A restarting host claims its volumes before it is seen to be up.
 constexpr Duration kAbandonedClaimTimeout = 10s;
-// A recovery leaves a claim, which a running host replaces as soon as it reads the new generation.
-constexpr Duration kRecoveredClaimTimeout = 1s;
 constexpr Duration kReadRetryDelay = 500ms;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr int kMaxRetryDoublings = 6;
@@ -91,12 +89,18 @@ bool lacks_replica(const MemberView& member) {
 // Only an owner knows which members are complete, and can fill or replace one. So this holds
 // whatever the record lists. The guest's host takes the volume back when it returns.
 // A destination may lack the proof of a release, which only a takeover can find.
+// A recovery has sealed the guest's epoch, and the members store no change until another opens.
 bool needs_deputy(Context context, const proto::VolumeRecord& record, const HostView& guest_host) {
   if (is_host_being_fenced(record, guest_host.name)) return true;
   const bool has_destination =
       context.hosts.get_host(context.catalog.get_destination(record)).is_up;
+  const Epoch epoch(record.epoch());
+  const bool is_unclaimed_since_recovery =
+      has_running_takeover(record) &&
+      epoch == metadata::get_first_epoch(metadata::get_generation(epoch));
+  const bool is_urgent = has_destination || is_unclaimed_since_recovery;
   return !guest_host.is_up && (guest_host.is_absent || guest_host.is_retiring ||
-                               (has_destination && !guest_host.is_awaiting_poll));
+                               (is_urgent && !guest_host.is_awaiting_poll));
 }
 
 bool must_move_deputy(const proto::VolumeRecord& record, const HostTable& hosts) {
@@ -413,12 +417,8 @@ bool VolumeController::is_claim_abandoned(const proto::VolumeRecord& record,
                                           const HostView& guest_host) {
   if (!has_running_takeover(record) || guest_host.is_up || guest_host.is_awaiting_poll)
     return false;
-  if (std::exchange(down_claim_epoch_, record.epoch()) != record.epoch()) {
-    const Epoch epoch(record.epoch());
-    const bool is_recovered = epoch == metadata::get_first_epoch(metadata::get_generation(epoch));
-    claim_timer_.start(is_recovered ? kRecoveredClaimTimeout : kAbandonedClaimTimeout,
-                       [this] { request_run_(); });
-  }
+  if (std::exchange(down_claim_epoch_, record.epoch()) != record.epoch())
+    claim_timer_.start(kAbandonedClaimTimeout, [this] { request_run_(); });
   return !claim_timer_.is_running();
 }
 
