@@ -18,6 +18,9 @@ The placement service changes a volume's snapshots, and needs no owner for that.
 | G115: members store the snapshots of a claim | A claim may come from an etcd that has lost data, so this changes what a recovery may trust. |
 | G115: a deputy at once for every unfinished takeover | A restarting host claims before the placement service sees it up, so the deputy could fence it. |
 
+A host that boots during the recovery can look down for a moment, so a deputy may precede its claim, and delay its guest by one takeover.
+A delay of 1 s (`placement: delay the deputy of a recovered volume by 1 s`, reverted) would avoid that, but the first deletion after the recovery then expired.
+
 **Cost.** One inspection of each member of a detached volume with snapshots, after a change and after a change of leader. One more round
 trip in a deletion whose sequence is undecided.
 
