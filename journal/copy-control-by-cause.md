@@ -53,6 +53,7 @@ The six stores are near their limit: a factor of 2 in that last rule took one se
 
 Two cases miss the target of 1.5. Four stores whose guaranteed rates take half of what guests leave reach 1.8. And with 128 slices in flight instead
 of 32, the case with 30 stalls a second has 1.9, because more slices accumulate in a stall. Bounding them by twice their mean did not change that.
+A store with guests has since admitted at most 32, which takes that case from 2.13 to 1.45 and its copies from 1,876 to 2,091 MiB/s. The test offers 128.
 
 ## Real daemons
 

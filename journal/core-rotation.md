@@ -1,7 +1,7 @@
 # Real-time threads change their core, and are real-time only after a measured wait
 
 This replaces the policy of [shared-cores.md](shared-cores.md), [volume-thread.md](volume-thread.md) and [closed-loop-polling.md](closed-loop-polling.md).
-[P19](bugs/P19-real-time-priority.md) has the symptom, the trace and two earlier attempts.
+[P19](bugs/P19-real-time-priority.md) has the symptom, the trace and two earlier attempts. [long-waits.md](long-waits.md) has since changed the switch and the time of a migration.
 
 ## Method
 

@@ -39,3 +39,19 @@ I had expected the first two changes to be harmless to sharing. The second row s
 
 After a sudden external delay the window first shrinks for about ten rounds, because only the smallest window shows that the delay is not the volume's own. It then
 grows by a quarter each round. So delays that last a few seconds still cost half of the possible rate.
+
+## P37: the window's part in it (open)
+
+A model has a database with 5,000 writes/s and 256 in flight, commits in order, and five stalls of 30 ms a second. Its latency is log-normal, and changes at an interval.
+Each cell is the p99 in ms of three runs of 60 s. No real daemon ran.
+
+| Median latency; interval | No window | 50678ee7 | Now | The guarantee survives four slow rounds |
+|---|---|---|---|---|
+| 10 ms; 50 ms | 100 | 145 | 107 | 100 |
+| 10 ms; 1 s | 165 | 2,035 | 1,107 | 1,069 |
+| 20 ms; 1 s | 339 | 507 | 2,060 | 1,554 |
+| 30 ms; 50 ms | 134 | 348 | 711 | 676 |
+
+So the machines' latency alone does not explain seconds of backlog, and the window causes them once the latency stays above 20 ms. The new rule is worse than the old one in two rows.
+No variant had the median of 1.5 s that 600 hosts had. The last column also takes three saturating volumes from 31 to 53 ms; a higher guarantee and rarer probes did little more.
+`FairShareTest.KeepsADatabaseRateWhenItsLatencyRisesForASecond` is expected to fail.

@@ -1,0 +1,52 @@
+# Real-time priority only after long waits
+
+This continues [core-rotation.md](core-rotation.md), for [P38](bugs/P38-needless-real-time-priority.md). All figures are from four isolated 32-core AMD VMs,
+with `real` at a scale of 0.35. The commit "bench: add the variants of the switch and of the migration that were compared (temporary)" has the variants as patches.
+
+## The switch
+
+`busy` is worse with the priority, and `real` needs it. Their I/O threads' waits for a core overlap in their sum, but not in their length. Without priority or steal, as a
+percentage of the running time over two seconds; the median and the 90th percentile of one run each:
+
+| Daemons | All waits | Waits of 1 ms or more |
+|---|---|---|
+| `busy`: loaded; light | 4.1, 11; 11, 13 | **0.5, 1.3; 1.0, 1.7** |
+| `real`: loaded; light | 15, 22; 26, 40 | **11, 17; 14, 20** |
+
+A short wait is an idle core's wake-up, or a poller that yields. Only a guest holds a core for a time slice.
+
+| Rule | Runs of `busy` that took the priority | Write p99 across the drain, ms | Until all are local, s |
+|---|---|---|---|
+| All waits above 13% | 3 of 4 | 11, 13; seconds with steal | 33 |
+| Long waits above 5%, plus the stolen share | 2 of 2 | 12; 190 with 0.5 cores of steal | 26, 21 |
+| **The same at 8%, and a daemon without work ignores the idle share** | **0 of 2** | **6.2, 9.0** | **19, 20** |
+
+I had expected the second rule to suffice. But a daemon without work took the priority below an idle share of 40%. Its threads then preempt those of the other daemons on
+the machine for 2 ms, so these follow. That sequence is inferred: the last row's two changes were not timed apart.
+
+## The migration
+
+A migration takes 66 µs in `real`, 80 to 100 in `busy` and 100 to 200 at a host's peak. One run each, or the mean of three turns for the peak:
+
+| Variant | `real`; with a shared generator: p99, ms | `busy`, forced to real-time | The peak, forced to real-time, with 0.6 cores of steal: 1,000 writes/s |
+|---|---|---|---|
+| After 2 ms, at once | 1.0; 5.5 and 6.8 earlier | 11 and 13 earlier | 194 |
+| **When the thread next has no work** | 0.88; 4.6 | 7.6 | 206 |
+| And at most 5% of the time | | | 212 |
+| Never | | | 218 |
+| No priority | 4.5 | 6.1 | 218 |
+
+The gain is small. A thread with work waited for up to 16 ms there, and now does for 8. Later runs with a shared generator had 6.2 to 7.2, so that gain was noise.
+On another VM, with 0.8 cores of steal, the peak was 236 without priority, and 201 to 214 with it, whether threads migrated at a bounded cost or never.
+So the migration is not the priority's only cost. Helper threads without priority changed neither peak, and sends above 6 or 24 KiB on workers did not change one volume's.
+
+## What stands in the way
+
+- **One host's peak is 234,000 writes/s, against 272,000 to 290,000 in 0.5.0.** The daemons take the priority within two seconds of its start, in three of three runs.
+  In disturbed runs, the highest ratios were those of daemons that had just been idle. Untried: require more running time for a decision, or two windows in a row.
+- **Steal causes a backlog without any priority too.** With 5 to 6 stolen cores, `busy` fell 4 and 14 s behind. Once the steal had ended, the backlog shrank by only 0.2 s
+  each second. That equals the margin of [the delay window's](delay-window.md) guarantee over a database's rate.
+- **Beside light neighbours** one volume has 89,000 to 107,000 writes/s, and 0.5.0 has 105,000 to 149,000, over 3 s. Over 15 s they had 95,000 and 102,000, in one run each.
+  I infer that 0.5.0 begins with the prefill's base latency, and needs seconds to forget it. Without the window it is 135,000 instead of 93,000. A latency target of at
+  least 0.8 ms gave 107,000, and was not kept: the neighbours' p99 was too noisy to show its cost.
+- A thread that has migrated keeps its cores when its cpuset grows, from reading: Linux does not reveal the requested mask, so `migrate_thread()` restores the effective one.
