@@ -27,9 +27,11 @@ it has every byte that the host would have after a change of address.
 
 **More tests:** `test_duplicate_of_a_running_host_is_refused`.
 
-**After 0.5.0** the host's stores suffice only if the old address refuses the connection, which shows that no daemon runs there. A silent address needs
+**After 0.5.0** the host's stores suffice only if the old address refuses the connection or presents another certificate, which shows that the host does not run there. A silent address needs
 `replaced_address` (`test_copy_of_the_disks_of_a_silent_host_is_refused`). The cost is one line of configuration when a machine's IP address changes; the error prints it.
 
 The first version required it for every new address, and deleted the inspection of the directories. That stopped the tests that move a stored cluster to another
 loopback address, and so would have stopped any such script. A firewall that rejects connections still looks like a stopped daemon. A duplicate also still starts if etcd has lost the
 host's record and the host has not reached it since: no process that it can ask knows the name.
+The second version overlooked hosts that exchange their addresses, which `test_hosts_restart_with_each_others_ports` and 4 of 9,000 seeds showed.
+The simulated operator now also declares an address that a host has published during a freeze.

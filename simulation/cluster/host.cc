@@ -75,10 +75,11 @@ void Host::start_daemon() {
   options.acknowledged_watermarks = acknowledged_watermarks_;
   options.listen_address = address_;
   // The operator knows that no second machine has this name.
-  options.replaced_address = metadata::decode_value<proto::HostRecord>(
-                                 environment_.etcd.read(metadata::get_host_key(get_name())))
-                                 .value_or(proto::HostRecord())
-                                 .address();
+  options.replaced_address =
+      select_current_host_record(environment_.etcd.read(metadata::get_host_key(get_name())),
+                                 environment_.etcd.read(metadata::get_address_key(get_name())),
+                                 environment_.etcd.read(metadata::kGenerationKey))
+          .address();
   NodeThreads threads{.control = {process_, network_}, .bulk = {{bulk_loop_, network_}}};
   for (ThreadLoop& loop : io_loops_) threads.io.push_back({loop, network_});
   for (size_t index = std::min(directories.size(), io_loops_.size() / 2); index < io_loops_.size();

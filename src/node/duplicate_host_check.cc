@@ -22,7 +22,21 @@ bool is_ephemeral_port_of(std::string_view listen_address, std::string_view addr
          address.starts_with(listen_address.substr(0, listen_address.size() - 1));
 }
 
+// True if the failure of a call shows that the address has no daemon of the called host.
+bool is_address_vacant(const absl::Status& status) {
+  return has_reason(status, kConnectionRefused) || has_reason(status, kCertificateRejected);
+}
+
 }  // namespace
+
+// While the metadata is frozen, a host writes only its address key.
+proto::HostRecord select_current_host_record(const KeyValue& registered, const KeyValue& published,
+                                             const KeyValue& generation) {
+  const bool is_published = published.revision > registered.revision &&
+                            metadata::decode_generation(generation).record.is_frozen();
+  return metadata::decode_value<proto::HostRecord>(is_published ? published : registered)
+      .value_or(proto::HostRecord());
+}
 
 DuplicateHostCheck::DuplicateHostCheck(EventLoop& loop, Network& network, KeyValueStore& key_values,
                                        std::span<DataDirectory* const> directories, Options options)
@@ -44,13 +58,8 @@ void DuplicateHostCheck::read_record() {
       spdlog::warn("waiting for etcd: {}", format_status(result.status()));
       return timer_.start(kRetryDelay, [this] { read_record(); });
     }
-    const KeyValue& registered = result->current.at(0);
-    const KeyValue& published = result->current.at(1);
-    // While the metadata is frozen, a host writes only its address key.
-    const bool is_published = published.revision > registered.revision &&
-                              metadata::decode_generation(result->current.at(2)).record.is_frozen();
-    recorded_ = metadata::decode_value<proto::HostRecord>(is_published ? published : registered)
-                    .value_or(proto::HostRecord());
+    recorded_ = select_current_host_record(result->current.at(0), result->current.at(1),
+                                           result->current.at(2));
     const std::string& address = recorded_.address();
     const bool has_moved = !address.empty() && address != options_.listen_address;
     has_moved ? probe_address() : done_(absl::OkStatus());
@@ -66,7 +75,7 @@ void DuplicateHostCheck::read_record() {
 void DuplicateHostCheck::probe_address() {
   const auto handle_response = [this](const auto& response) {
     if (absl::IsUnavailable(response.status()))
-      return check_replacement(has_reason(response.status(), kConnectionRefused));
+      return check_replacement(is_address_vacant(response.status()));
     done_(absl::FailedPreconditionError(
         fmt::format("host '{}' is already running at {}; stop that daemon, or give this machine "
                     "another name",
@@ -84,13 +93,13 @@ bool DuplicateHostCheck::is_own_directory(const DataDirectory::State& state) con
 }
 
 // The host's stores may be a copy of its disks, so they do not suffice while its address is silent.
-void DuplicateHostCheck::check_replacement(bool is_connection_refused) {
+void DuplicateHostCheck::check_replacement(bool is_vacant) {
   const std::string& address = recorded_.address();
   if (address == options_.replaced_address || recorded_.store_ids().empty() ||
       is_ephemeral_port_of(options_.listen_address, address)) {
     return done_(absl::OkStatus());
   }
-  if (is_connection_refused) return inspect_directories();
+  if (is_vacant) return inspect_directories();
   done_(make_replacement_error("a daemon may still run there"));
 }
 
