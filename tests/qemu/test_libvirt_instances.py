@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -191,6 +192,15 @@ def list_memory_snapshot_ids(host):
     return re.findall(r"memory_snapshot_id=.(\w+)", host.run_domain_command("dumpxml"))
 
 
+def wait_for_new_memory_snapshot_id(host, previous_ids):
+    """The watcher sees no save while it waits for `virsh`, which may repeat another's change."""
+    wait_until(lambda: list_memory_snapshot_ids(host) != previous_ids,
+               description="the hook's background process to set the metadata")
+    command = [*host.make_command_prefix(), "pgrep", "--exact", "virsh"]
+    wait_until(lambda: subprocess.run(command, stdout=subprocess.DEVNULL).returncode == 1,
+               description="the hook's virsh commands to exit")
+
+
 def test_memory_snapshot_is_not_restored_over_later_writes_of_its_instance(site):
     host = site.source
     create_memory_snapshot(host, "/run/state")
@@ -206,8 +216,7 @@ def test_only_the_save_after_two_memory_snapshots_is_restored(site):
         previous_ids = list_memory_snapshot_ids(host)
         create_memory_snapshot(host, path)
         write_block(host, "vdb", "later")
-        wait_until(lambda: list_memory_snapshot_ids(host) != previous_ids,
-                   description="the hook's background process to set the metadata")
+        wait_for_new_memory_snapshot_id(host, previous_ids)
     host.run_domain_command("save", "/run/state")
     for path in ("/run/first", "/run/second"):
         with pytest.raises(CommandError, match="older than volume vd"):
@@ -245,8 +254,7 @@ def test_only_the_save_after_a_restart_of_the_hook_is_restored(site):
     create_memory_snapshot(host, "/run/state")
     write_block(host, "vdb", "later")
     host.record_domain()
-    wait_until(lambda: list_memory_snapshot_ids(host) != previous_ids,
-               description="the hook's background process to set the metadata")
+    wait_for_new_memory_snapshot_id(host, previous_ids)
     host.run_domain_command("save", "/run/saved")
     with pytest.raises(CommandError, match="older than volume vd"):
         host.run_virsh("restore", "/run/state")
