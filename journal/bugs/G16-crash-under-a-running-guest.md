@@ -19,3 +19,8 @@ them only with `reconnect-delay`, which libvirt 9.0 cannot set.
 
 **More tests:** `test_guest_still_reconnects_after_a_crash_while_it_was_paused`,
 `test_domain_that_was_suspended_during_an_outage_can_be_restored`, `test_nbd_domain_pauses_at_a_crash_and_keeps_its_writes`.
+
+**An attempt to let the hook set `reconnect-delay`.** libvirt ignores a hook's output at a start, and QEMU 7.2 refuses to change the option with `blockdev-reopen`.
+Replacing the node works on a stopped plain QEMU: add a temporary NBD node, move the format node to it, add libvirt's node again with the option, and move back.
+That was not built into the hook. It takes six monitor commands for each disk at every start, migration and hot-plug, unknown to libvirt, and an interruption leaves a node that libvirt cannot unplug.
+`test_nbd_domain_pauses_at_a_crash_and_keeps_its_writes` has the expected failure.
