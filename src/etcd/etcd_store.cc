@@ -167,7 +167,7 @@ class EtcdStore final : public KeyValueStore {
   }
 
   ResultCallback<TransactionResult> add_restore_check(ResultCallback<TransactionResult> done) {
-    restore_detector_->start_check_if_due();
+    restore_detector_->prepare_reply_check();
     return [this, done = std::move(done)](absl::StatusOr<TransactionResult> result) mutable {
       if (!result.ok()) return done(result.status());
       restore_detector_->check_reply([result = *std::move(result), done = std::move(done)](

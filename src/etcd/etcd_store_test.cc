@@ -107,7 +107,7 @@ TEST_F(EtcdStoreTest, ChecksALateReplyForARestoreInOneRoundTrip) {
   };
   ManualClockLoop loop;
   RestoreDetector detector(loop, etcd);
-  detector.start_check_if_due();
+  detector.prepare_reply_check();
   loop.advance_time(600ms);
   std::optional<absl::StatusOr<bool>> is_restored;
   detector.check_reply([&](const absl::StatusOr<bool>& result) { is_restored = result; });

@@ -84,11 +84,18 @@ struct RestoreDetector::Check {
   absl::StatusOr<api::StatusResponse> status;
 };
 
-// Both calls are concurrent, and checks overlap, so a reply waits for at most one round trip.
+// While etcd is slow, this check would expire before the reply arrives.
+void RestoreDetector::prepare_reply_check() {
+  if (!is_etcd_slow_) start_check_if_due();
+}
+
+// Both calls are concurrent, and checks overlap, so a reply waits for at most one round trip. While
+// etcd is slow they do not overlap, or it would receive more calls the slower it is.
 void RestoreDetector::start_check_if_due() {
   const Instant now = loop_.get_time();
   if (now < std::max(expiry_time_, pending_expiry_time_)) return;
-  pending_expiry_time_ = now + kCheckValidity;
+  pending_start_time_ = now;
+  pending_expiry_time_ = is_etcd_slow_ ? Instant::max() : now + kCheckValidity;
   const auto check = std::make_shared<Check>();
   check->start_time = now;
   client_.call(&api::KV::Stub::PrepareAsyncTxn, make_keys_request(),
@@ -157,7 +164,8 @@ void RestoreDetector::swap_value(const KeyValue& expected, const std::string& va
 // A failure or a restore applies only to earlier replies: a later one may follow the recovery.
 void RestoreDetector::finish_check(Instant start_time, const absl::StatusOr<bool>& result) {
   const Instant expiry_time = start_time + kCheckValidity;
-  if (expiry_time == pending_expiry_time_) pending_expiry_time_ = Instant::min();
+  if (start_time == pending_start_time_) pending_expiry_time_ = Instant::min();
+  is_etcd_slow_ = loop_.get_time() >= expiry_time;
   if (result.ok() && !*result) expiry_time_ = std::max(expiry_time_, expiry_time);
   std::vector<ResultCallback<bool>> callbacks;
   while (!waiters_.empty() && waiters_.front().reply_time <= std::max(start_time, expiry_time_)) {

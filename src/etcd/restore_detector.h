@@ -24,7 +24,7 @@ class RestoreDetector {
   // generation key has changed.
   void check_write(StatusCallback done);
   // Call when a request is sent, so that the check overlaps it.
-  void start_check_if_due();
+  void prepare_reply_check();
   // Call when a reply has arrived. `done` may run at once, and receives true after a restore.
   void check_reply(ResultCallback<bool> done);
 
@@ -35,6 +35,7 @@ class RestoreDetector {
     ResultCallback<bool> done;
   };
 
+  void start_check_if_due();
   void evaluate_check(const Check& check);
   void swap_value(const KeyValue& expected, const std::string& value, StatusCallback done);
   void finish_check(Instant start_time, const absl::StatusOr<bool>& result);
@@ -42,9 +43,11 @@ class RestoreDetector {
   EventLoop& loop_;
   EtcdClient& client_;
   const bool writes_baseline_;
-  Instant pending_expiry_time_ = Instant::min();  // Of the newest check, while it runs.
+  Instant pending_start_time_ = Instant::min();  // Of the newest check.
+  Instant pending_expiry_time_ = Instant::min();  // Until then, no other check overlaps that one.
   Instant expiry_time_ = Instant::min();          // Of the last check that found no restore.
   Instant write_expiry_time_ = Instant::min();    // Counts from the end of the last check.
+  bool is_etcd_slow_ = false;                     // The last check had expired when it ended.
   std::deque<Waiter> waiters_;
   std::vector<StatusCallback> write_waiters_;
   Lifetime lifetime_;
