@@ -59,7 +59,7 @@ void EtcdClient::request_version(size_t endpoint_index) {
   };
   submit_call(std::make_unique<UnaryCall<Stub, StatusRequest, StatusResponse>>(
                   &Stub::PrepareAsyncStatus, StatusRequest(), handle_response),
-              kCallTimeout, endpoint_index);
+              get_call_timeout(), endpoint_index);
 }
 
 absl::Status EtcdClient::get_version_status() const {
@@ -121,7 +121,7 @@ void EtcdClient::probe_endpoint(size_t endpoint_index, const std::string& key,
                   [done = std::move(done)](const absl::StatusOr<RangeResponse>& response) mutable {
                     done(response.status());
                   }),
-              kCallTimeout, endpoint_index);
+              get_call_timeout(), endpoint_index);
 }
 
 // The streams that move can overload their new member, so further failovers back off, unless that
@@ -232,6 +232,7 @@ void EtcdClient::start_when_connected(PendingCall& pending) {
     return;
   }
   pending.endpoint_index = index;
+  pending.start_time = std::chrono::steady_clock::now();
   pending.context.AddMetadata("hasleader", "true");
   if (pending.timeout > 0s) pending.context.set_deadline(make_deadline(pending.timeout));
   pending.call->start(channel, queue_, pending.context, &pending);
@@ -270,7 +271,12 @@ void EtcdClient::finish_call(CallId id, absl::Status status) {
   reactor_.post(lifetime_.guard([this, id, status = std::move(status)] {
     // The callback may destroy the client.
     const auto node = pending_calls_.extract(id);
-    node.mapped().call->deliver_result(status);
+    const PendingCall& pending = node.mapped();
+    if (status.ok() && pending.timeout > 0s) {
+      call_timeout_.record_latency(reactor_.get_time(),
+                                   std::chrono::steady_clock::now() - pending.start_time);
+    }
+    pending.call->deliver_result(status);
   }));
 }
 

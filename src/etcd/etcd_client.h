@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "etcd/call_timeout.h"
 #include "etcd/grpc_call.h"
 #include "io/backoff.h"
 #include "reactor/reactor.h"
@@ -27,8 +28,8 @@ class EtcdClient {
   using CallId = uint64_t;
 
   static constexpr Duration kConnectTimeout = 1s;
-  // Longer than an election of etcd's leader, which takes 1 to 2 s.
-  static constexpr Duration kCallTimeout = 3s;
+  // Unary calls have a longer one while etcd answers slowly.
+  static constexpr Duration kCallTimeout = CallTimeout::kMinTimeout;
   static constexpr Duration kProbeInterval = 5s;
   // Distinguishes a member that hangs from an overloaded one, whose streams still deliver changes.
   static constexpr Duration kStreamSilenceTimeout = 15s;
@@ -41,7 +42,7 @@ class EtcdClient {
             std::type_identity_t<ResultCallback<Response>> done) {
     submit_call(std::make_unique<UnaryCall<Stub, Request, Response>>(method, std::move(request),
                                                                      std::move(done)),
-                kCallTimeout);
+                get_call_timeout());
   }
 
   // Runs `on_response` for each response, and then `done`. A zero `timeout` sets no deadline.
@@ -76,6 +77,7 @@ class EtcdClient {
     CallId id = 0;
     Duration timeout{};
     Instant submission_time;
+    Instant start_time;
     absl::Status version_status;
     grpc::Alarm connect_alarm;
     std::optional<size_t> required_endpoint_index;
@@ -89,6 +91,7 @@ class EtcdClient {
     bool has_sent_headers = false;
   };
 
+  Duration get_call_timeout() const { return call_timeout_.get_timeout(reactor_.get_time()); }
   CallId submit_call(std::unique_ptr<GrpcCall> call, Duration timeout,
                      std::optional<size_t> required_endpoint_index = {});
   void request_version(size_t endpoint_index);
@@ -116,6 +119,7 @@ class EtcdClient {
   grpc::CompletionQueue queue_;
   std::map<CallId, PendingCall> pending_calls_;
   CallId last_call_id_ = 0;
+  CallTimeout call_timeout_;
   std::map<size_t, absl::Status> version_statuses_;  // By endpoint index.
   Timer probe_timer_{reactor_};
   Backoff failover_backoff_{1min, 4min};

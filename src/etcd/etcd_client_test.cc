@@ -63,6 +63,32 @@ TEST(EtcdVersionTest, CallsFailWithTheRefusedVersion) {
   }));
 }
 
+class SlowEtcd final : public etcdserverpb::KV::Service {
+ public:
+  std::atomic<Duration> latency{};
+
+ private:
+  grpc::Status Range(grpc::ServerContext* /*context*/,
+                     const etcdserverpb::RangeRequest* /*request*/,
+                     etcdserverpb::RangeResponse* /*response*/) override {
+    std::this_thread::sleep_for(latency.load());
+    return grpc::Status::OK;
+  }
+};
+
+TEST(EtcdTimeoutTest, CallOutlastsTheMinimumTimeoutAfterASlowReply) {
+  const TestAuthority authority;
+  const TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
+  SlowEtcd service;
+  const FakeServer server(files, {&service});
+  const auto reactor = *Reactor::create();
+  BlockingStore client(*reactor, {server.endpoint}, files);
+  service.latency = CallTimeout::kMinTimeout - 500ms;
+  ASSERT_TRUE(client.wait_until_available());
+  service.latency = CallTimeout::kMinTimeout + 100ms;
+  EXPECT_EQ(client.read("a").status(), absl::OkStatus());
+}
+
 // While it is hung, it answers keepalives but no read, and its streams stay open.
 class FakeMember final : public etcdserverpb::KV::Service, public etcdserverpb::Watch::Service {
  public:

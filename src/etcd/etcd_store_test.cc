@@ -95,26 +95,49 @@ class EtcdStoreTest : public testing::Test {
   BlockingStore client{*reactor, cluster.get_endpoints(), files};
 };
 
-// Call ids are consecutive, so they count the calls that the detector sends.
+// Call ids are consecutive, so they count the calls that a detector sends.
+EtcdClient::CallId allocate_call_id(EtcdClient& etcd) {
+  return etcd.call_streaming(
+      &etcdserverpb::Lease::Stub::PrepareAsyncLeaseKeepAlive, etcdserverpb::LeaseKeepAliveRequest(),
+      EtcdClient::kCallTimeout, [](const auto& /*response*/) {},
+      [](const absl::Status& /*status*/) {});
+}
+
 TEST_F(EtcdStoreTest, ChecksALateReplyForARestoreInOneRoundTrip) {
   ASSERT_TRUE(client.put(metadata::kRaftIndexKey, "1").ok());
   EtcdClient etcd(*reactor, cluster.get_endpoints(), files);
-  const auto allocate_call_id = [&] {
-    return etcd.call_streaming(
-        &etcdserverpb::Lease::Stub::PrepareAsyncLeaseKeepAlive,
-        etcdserverpb::LeaseKeepAliveRequest(), EtcdClient::kCallTimeout,
-        [](const auto& /*response*/) {}, [](const absl::Status& /*status*/) {});
-  };
   ManualClockLoop loop;
   RestoreDetector detector(loop, etcd);
   detector.prepare_reply_check();
   loop.advance_time(600ms);
   std::optional<absl::StatusOr<bool>> is_restored;
   detector.check_reply([&](const absl::StatusOr<bool>& result) { is_restored = result; });
-  const EtcdClient::CallId call_id = allocate_call_id();
+  const EtcdClient::CallId call_id = allocate_call_id(etcd);
   ASSERT_TRUE(run_until(*reactor, [&] { return is_restored.has_value(); }));
   EXPECT_EQ(is_restored, absl::StatusOr<bool>(false));
-  EXPECT_EQ(allocate_call_id(), call_id + 1);
+  EXPECT_EQ(allocate_call_id(etcd), call_id + 1);
+}
+
+TEST_F(EtcdStoreTest, SendsOneRestoreCheckAtATimeWhileEtcdIsSlow) {
+  ASSERT_TRUE(client.put(metadata::kRaftIndexKey, "1").ok());
+  EtcdClient etcd(*reactor, cluster.get_endpoints(), files);
+  ManualClockLoop loop;
+  RestoreDetector detector(loop, etcd);
+  int pending_count = 0;
+  const auto receive_reply = [&] {
+    ++pending_count;
+    detector.check_reply([&](const absl::StatusOr<bool>& /*is_restored*/) { --pending_count; });
+    loop.advance_time(300ms);
+  };
+  receive_reply();
+  ASSERT_TRUE(run_until(*reactor, [&] { return pending_count == 0; }));
+
+  const EtcdClient::CallId call_id = allocate_call_id(etcd);
+  detector.prepare_reply_check();
+  EXPECT_EQ(allocate_call_id(etcd), call_id + 1);
+  for (int index = 0; index < 10; ++index) receive_reply();
+  EXPECT_EQ(allocate_call_id(etcd), call_id + 4);  // A check is two calls.
+  EXPECT_TRUE(run_until(*reactor, [&] { return pending_count == 0; }));
 }
 
 TEST_F(EtcdStoreTest, AppliesTransactionOnlyIfAllConditionsHold) {
