@@ -301,7 +301,24 @@ TEST_F(EtcdStoreTest, CompactsTheHistoryAfterAnIntervalOfBytesAndTheRetention) {
   EXPECT_EQ(read_revision(second_revision), absl::OkStatus());
 }
 
-TEST_F(EtcdStoreTest, CoalescingWatchDeliversEveryChangeOfABurstInFewUpdates) {
+struct BurstCase {
+  int key_count;
+  int message_count;
+};
+
+class EtcdBurstTest : public EtcdStoreTest, public testing::WithParamInterface<BurstCase> {};
+
+INSTANTIATE_TEST_SUITE_P(KeyCounts, EtcdBurstTest,
+                         testing::Values(BurstCase{0, 64}, BurstCase{600, 8}));
+
+TEST_P(EtcdBurstTest, CoalescingWatchDeliversEveryChangeOfABurstInFewUpdates) {
+  const int message_count = GetParam().message_count;
+  Transaction transaction;
+  for (int index = 0; index < GetParam().key_count; ++index) {
+    transaction.puts.push_back({fmt::format("p/{}", index), "initial"});
+    if (transaction.puts.size() < 100) continue;
+    ASSERT_TRUE(client.execute(std::exchange(transaction, {})).ok());
+  }
   constexpr int kChangeCount = 3 * EtcdWatch::kBurstMessageCount;
   ManualClockLoop loop;
   int update_count = 0;
@@ -310,6 +327,7 @@ TEST_F(EtcdStoreTest, CoalescingWatchDeliversEveryChangeOfABurstInFewUpdates) {
       loop, std::make_shared<EtcdClient>(*reactor, cluster.get_endpoints(), files), "p/",
       [&](const WatchUpdate& update) {
         ++update_count;
+        if (update.is_snapshot) return;
         for (const KeyValue& change : update.changes) values.push_back(change.value);
       },
       /*coalesces_updates=*/true);
@@ -317,14 +335,14 @@ TEST_F(EtcdStoreTest, CoalescingWatchDeliversEveryChangeOfABurstInFewUpdates) {
   std::vector<std::string> expected_values;
   for (int index = 0; index < kChangeCount; ++index) {
     ASSERT_TRUE(client.put("p/key", expected_values.emplace_back(std::to_string(index))).ok());
-    if (index >= EtcdWatch::kBurstMessageCount) continue;
+    if (index >= message_count) continue;
     ASSERT_TRUE(run_until(*reactor, [&] { return values == expected_values; }));
   }
-  EXPECT_EQ(values.size(), EtcdWatch::kBurstMessageCount);
+  EXPECT_EQ(values.size(), message_count);
 
   loop.advance_time(EtcdWatch::kBurstPause);
   ASSERT_TRUE(run_until(*reactor, [&] { return values == expected_values; }));
-  EXPECT_EQ(update_count, EtcdWatch::kBurstMessageCount + 2);
+  EXPECT_EQ(update_count, message_count + 2);
 }
 
 class EtcdProgressTest : public EtcdStoreTest {

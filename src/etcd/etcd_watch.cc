@@ -15,6 +15,8 @@ constexpr int kMaxPageKeyCount = 16000;
 // A page that times out is requested again with fewer keys, unless it has fewer than this many.
 constexpr int kMinDividedKeyCount = 128;
 constexpr int kPageDivisor = 8;
+// etcd's messages for one burst, if the prefix has as many watches as keys.
+constexpr int kTotalBurstMessageCount = 4096;
 
 }  // namespace
 
@@ -82,6 +84,9 @@ void EtcdWatch::handle_page(const etcdserverpb::RangeResponse& page, Revision re
     return;
   }
   std::ranges::sort(snapshot.changes, {}, &KeyValue::revision);
+  burst_message_limit_ =
+      std::clamp(kTotalBurstMessageCount / std::max(static_cast<int>(snapshot.changes.size()), 1),
+                 kMinBurstMessageCount, kBurstMessageCount);
   delivered_revision_ = revision;
   open_stream();
   on_update_(snapshot);
@@ -153,7 +158,7 @@ void EtcdWatch::pause_after_burst() {
     burst_end_time_ = loop_.get_time() + kBurstPause;
     burst_message_count_ = 0;
   }
-  if (++burst_message_count_ == kBurstMessageCount) close_stream(kBurstPause);
+  if (++burst_message_count_ == burst_message_limit_) close_stream(kBurstPause);
 }
 
 void EtcdWatch::close_stream(Duration resume_delay) {

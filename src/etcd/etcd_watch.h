@@ -17,8 +17,10 @@ class EtcdWatch final : public KeyValueStore::Watch {
   static constexpr int kPageKeyCount = 1000;  // Of the first page.
   // etcd limits a page only by its key count, so that follows from the previous page's sizes.
   static constexpr size_t kTargetPageBytes = size_t{8} << 20U;
-  // A burst is this many messages within kBurstPause.
+  // A burst is this many messages within kBurstPause, or fewer if the prefix has many keys.
   static constexpr int kBurstMessageCount = 64;
+  // Above the changes of one host's restart, which therefore arrive at once.
+  static constexpr int kMinBurstMessageCount = 8;
   static constexpr Duration kBurstPause = 2s;
 
   EtcdWatch(EventLoop& loop, std::shared_ptr<EtcdClient> client, std::string prefix,
@@ -53,6 +55,7 @@ class EtcdWatch final : public KeyValueStore::Watch {
   const bool coalesces_updates_;
   Instant burst_end_time_ = Instant::min();
   int burst_message_count_ = 0;
+  int burst_message_limit_ = kBurstMessageCount;
   EtcdClient::CallId stream_id_ = 0;
   bool is_interrupted_ = false;  // An interruption is logged once.
   Backoff backoff_ = kEtcdBackoff;
