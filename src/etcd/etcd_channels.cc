@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "etcd/call_timeout.h"
 #include "os/system_error.h"
 #include "tls/revocation_list.h"
 
@@ -69,8 +70,9 @@ grpc::ChannelArguments make_channel_arguments() {
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
-  // Despite its name, this is the timeout of one connection attempt.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);
+  // Despite its name, this is the timeout of one connection attempt. That takes several round
+  // trips, and handshakes that time out and repeat can saturate etcd's link by themselves.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, CallTimeout::kMaxTimeout / 1ms);
   // Keepalives end a watch on a silent endpoint. etcd rejects intervals below 5 s.
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 6000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 3000);

@@ -273,8 +273,10 @@ void EtcdClient::finish_call(CallId id, absl::Status status) {
     const auto node = pending_calls_.extract(id);
     const PendingCall& pending = node.mapped();
     if (status.ok() && pending.timeout > 0s) {
-      call_timeout_.record_latency(reactor_.get_time(),
+      call_timeout_.record_success(reactor_.get_time(),
                                    std::chrono::steady_clock::now() - pending.start_time);
+    } else if (absl::IsDeadlineExceeded(status)) {
+      call_timeout_.record_timeout(reactor_.get_time(), pending.timeout);
     }
     pending.call->deliver_result(status);
   }));

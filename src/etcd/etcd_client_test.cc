@@ -1,11 +1,13 @@
 #include "etcd/etcd_client.h"
 
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 
 #include <fstream>
 
 #include "etcd/test_cluster.h"
 #include "etcd_api/rpc.grpc.pb.h"
+#include "network/sockets.h"
 
 namespace remora {
 namespace {
@@ -87,6 +89,33 @@ TEST(EtcdTimeoutTest, CallOutlastsTheMinimumTimeoutAfterASlowReply) {
   ASSERT_TRUE(client.wait_until_available());
   service.latency = CallTimeout::kMinTimeout + 100ms;
   EXPECT_EQ(client.read("a").status(), absl::OkStatus());
+}
+
+TEST(EtcdTimeoutTest, ReachesAnEtcdWhoseEveryReplyExceedsTheMinimumTimeout) {
+  const TestAuthority authority;
+  const TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
+  SlowEtcd service;
+  service.latency = CallTimeout::kMinTimeout + 100ms;
+  const FakeServer server(files, {&service});
+  const auto reactor = *Reactor::create();
+  EXPECT_TRUE(BlockingStore(*reactor, {server.endpoint}, files).wait_until_available());
+}
+
+TEST(EtcdTimeoutTest, SlowHandshakeIsNotRepeatedBeforeTheMaximumTimeout) {
+  const TestAuthority authority;
+  const FileDescriptor listener = *open_tcp_listener("127.0.0.1:0");
+  const auto reactor = *Reactor::create();
+  const auto start_time = std::chrono::steady_clock::now();
+  const EtcdClient client(*reactor, {get_local_address(listener.get())},
+                          authority.issue({.name = "client"}));
+  std::vector<FileDescriptor> connections;
+  ASSERT_TRUE(run_until(*reactor, [&] {
+    const int connection = accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC);
+    if (connection >= 0) connections.emplace_back(connection);
+    return connections.size() == 2;
+  }));
+  // gRPC computes its deadlines from a cached time.
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, CallTimeout::kMaxTimeout - 1s);
 }
 
 // While it is hung, it answers keepalives but no read, and its streams stay open.

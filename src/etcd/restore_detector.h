@@ -43,7 +43,7 @@ class RestoreDetector {
   EventLoop& loop_;
   EtcdClient& client_;
   const bool writes_baseline_;
-  Instant pending_start_time_ = Instant::min();  // Of the newest check.
+  Instant pending_start_time_ = Instant::min();   // Of the newest check.
   Instant pending_expiry_time_ = Instant::min();  // Until then, no other check overlaps that one.
   Instant expiry_time_ = Instant::min();          // Of the last check that found no restore.
   Instant write_expiry_time_ = Instant::min();    // Counts from the end of the last check.
