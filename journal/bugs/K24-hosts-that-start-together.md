@@ -1,0 +1,7 @@
+# K24: hosts that started together overloaded etcd
+
+- **Found by** the run with 1,800 real daemons: 9% of the volumes served 139 s after a power cut.
+- **Cause:** congestion collapse. Calls and handshakes timed out after a fixed 3 s and were repeated, and a slower etcd received more restore checks.
+- **Fix:** timeouts that follow etcd's latency, one restore check at a time while it is slow, and earlier coalescing of the host directory. [power-cut.md](../power-cut.md) has the figures and costs.
+- **Limit:** shown with 16 daemons and a limited link. The target of 60 s at 600 hosts and the behaviour of 1,800 are not measured.
+- **Tests:** `EtcdTimeoutTest`, `CallTimeoutTest`, `SendsOneRestoreCheckAtATimeWhileEtcdIsSlow`, `EtcdBurstTest`.
