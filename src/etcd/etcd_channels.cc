@@ -4,6 +4,8 @@
 #include <grpcpp/grpcpp.h>
 #include <openssl/crypto.h>
 
+#include <array>
+#include <climits>
 #include <fstream>
 
 #include "etcd/call_timeout.h"
@@ -64,6 +66,20 @@ std::shared_ptr<grpc::ChannelCredentials> make_credentials(const TlsFiles& files
   return grpc::experimental::TlsCredentials(options);
 }
 
+// Each subchannel watches the credentials' certificates. If gRPC starts a watch while it ends the
+// last one, the new subchannel never gets them. This channel's subchannel fails once, and stays.
+std::shared_ptr<grpc::Channel> create_certificate_watch(
+    const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
+  grpc::ChannelArguments arguments;
+  for (const char* name : {GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, GRPC_ARG_MAX_RECONNECT_BACKOFF_MS,
+                           GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS})
+    arguments.SetInt(name, INT_MAX);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  auto channel = grpc::CreateCustomChannel("unix:/dev/null", credentials, arguments);
+  channel->GetState(/*try_to_connect=*/true);
+  return channel;
+}
+
 grpc::ChannelArguments make_channel_arguments() {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
@@ -96,11 +112,14 @@ absl::StatusOr<std::vector<std::shared_ptr<grpc::Channel>>> create_etcd_channels
   if (!status.ok()) return absl::FailedPreconditionError(status.message());
 
   const std::shared_ptr<grpc::ChannelCredentials> credentials = make_credentials(files);
+  const std::shared_ptr<grpc::Channel> watch = create_certificate_watch(credentials);
   std::vector<std::shared_ptr<grpc::Channel>> channels;
   channels.reserve(endpoints.size());
   for (const std::string& endpoint : endpoints) {
-    channels.push_back(
-        grpc::CreateCustomChannel("dns:///" + endpoint, credentials, make_channel_arguments()));
+    const auto owner = std::make_shared<std::array<std::shared_ptr<grpc::Channel>, 2>>(std::array{
+        watch,
+        grpc::CreateCustomChannel("dns:///" + endpoint, credentials, make_channel_arguments())});
+    channels.emplace_back(owner, owner->back().get());
   }
   return channels;
 }
