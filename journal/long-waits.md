@@ -1,6 +1,6 @@
 # Real-time priority only after long waits
 
-This continues [core-rotation.md](core-rotation.md), for [P38](bugs/P38-needless-real-time-priority.md). All figures are from four isolated 32-core AMD VMs,
+This continues [core-rotation.md](core-rotation.md), for [P38](bugs/P38-needless-real-time-priority.md). All figures are from five isolated 32-core AMD VMs,
 with `real` at a scale of 0.35. The commit "bench: add the variants of the switch and of the migration that were compared (temporary)" has the variants as patches.
 
 ## The switch
@@ -40,11 +40,17 @@ The gain is small. A thread with work waited for up to 16 ms there, and now does
 On another VM, with 0.8 cores of steal, the peak was 236 without priority, and 201 to 214 with it, whether threads migrated at a bounded cost or never.
 So the migration is not the priority's only cost. Helper threads without priority changed neither peak, and sends above 6 or 24 KiB on workers did not change one volume's.
 
+## `real` with the final code
+
+Every run had steal during the drain. With 0.27 and 1.2 cores the write p99 was 1.14 and 3.0 ms, and at full size with 1.6 cores 4.4. Without steal, the rule of 5% had 0.95.
+So 1 ms is not confirmed for the final rule.
+
 ## What stands in the way
 
 - **One host's peak is 234,000 writes/s, against 272,000 to 290,000 in 0.5.0.** The daemons take the priority within two seconds of its start, in three of three runs.
   In disturbed runs, the highest ratios were those of daemons that had just been idle. Untried: require more running time for a decision, or two windows in a row.
-- **Steal causes a backlog without any priority too.** With 5 to 6 stolen cores, `busy` fell 4 and 14 s behind. Once the steal had ended, the backlog shrank by only 0.2 s
+- **Steal causes a backlog without any priority too.** With 5 to 6 stolen cores, `busy` fell 4 and 14 s behind; those runs' means were 0.8 and 1.9 cores. A third run, of the final code
+  at a mean of 1.3, fell over 6 s behind. Once the first run's steal had ended, its backlog shrank by only 0.2 s
   each second. That equals the margin of [the delay window's](delay-window.md) guarantee over a database's rate.
 - **Beside light neighbours** one volume has 89,000 to 107,000 writes/s, and 0.5.0 has 105,000 to 149,000, over 3 s. Over 15 s they had 95,000 and 102,000, in one run each.
   I infer that 0.5.0 begins with the prefill's base latency, and needs seconds to forget it. Without the window it is 135,000 instead of 93,000. A latency target of at

@@ -4,5 +4,5 @@
 - **Symptom:** `busy` had a p99 of 11 ms, and of seconds under steal. One host's peak of writes was a sixth lower.
 - **Cause:** the switch counted short waits, which no guest causes, and a daemon without work decided by the idle share alone.
 - **Fix:** only waits of 1 ms or more count, less the share that the hypervisor steals. A thread migrates when it has no work. [long-waits.md](../long-waits.md) has the figures.
-- **Still open:** the peak, and a backlog under several cores of steal.
+- **Still open:** the peak, and a backlog under a core or more of steal.
 - **Tests:** `LongWaitMeterTest`, `IdleCoreMonitorTest` and `ThreadPriorityTest.ThreadWithWorkPostponesItsMigrationForABoundedTime`.
