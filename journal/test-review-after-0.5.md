@@ -76,3 +76,7 @@ Each relaxed check now counts the seeds in which it applied, and a run fails abo
 
 The witness checker now restates the proof's rule instead of calling the product's. Two checks still take the product's word, for a failed seal and for
 `keeps_destination`. The ceilings bound how often, but do not check the cause.
+
+Seed 37604 then showed a gap in the simulated operator, which ends a takeover's wait only where the design waits. Two hosts crashed just after a store had opened late,
+one before etcd had its new watermark and one before the shared memory had it, and a third host was lost. Neither reply is intact, so the takeover waits by design.
+`Host::is_boot_recorded()` now counts those two cases.

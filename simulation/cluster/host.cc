@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "metadata/keys.h"
+#include "metadata/watermarks.h"
 
 namespace remora::sim {
 namespace {
@@ -44,8 +45,8 @@ Host::Host(Environment& environment, VolumeMonitor& monitor, const Parameters& p
   acknowledged_watermarks_.resize(device_count);
   process_.add_crash_handler([this](CrashKind kind) {
     has_restarted_ = true;
-    may_lack_restart_evidence_ |=
-        kind == CrashKind::kPowerLoss || !is_in_service() || parameters_.loses_metadata;
+    may_lack_restart_evidence_ |= kind == CrashKind::kPowerLoss || !is_in_service() ||
+                                  parameters_.loses_metadata || !is_boot_recorded();
     stop_daemon();
     if (kind == CrashKind::kPowerLoss)
       std::ranges::fill(acknowledged_watermarks_, StoreWatermark());
@@ -129,6 +130,22 @@ bool Host::is_in_service() const {
                              [](const auto& entry) { return entry.second != nullptr; }) &&
          std::ranges::all_of(devices_, [](const auto& device) {
            return device->get_store() != nullptr && device->get_store()->get_health().ok();
+         });
+}
+
+// A store that opens after the daemon's start serves before its watermarks in etcd and in memory
+// have the new boot.
+bool Host::is_boot_recorded() const {
+  const auto watermark =
+      metadata::decode_watermark(environment_.etcd.read(metadata::get_watermark_key(get_name())));
+  return watermark.ok() && std::ranges::all_of(devices_, [&](const auto& device) {
+           const StoreWatermark current = device->get_store()->get_watermark();
+           const auto* entry = metadata::find_store(*watermark, current.store_id.value());
+           return entry != nullptr && entry->boot_count() == current.boot_count &&
+                  std::ranges::any_of(acknowledged_watermarks_, [&](const StoreWatermark& other) {
+                    return other.store_id == current.store_id &&
+                           other.boot_count == current.boot_count;
+                  });
          });
 }
 

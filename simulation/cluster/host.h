@@ -62,6 +62,7 @@ class Host {
  private:
   void handle_start_failure(const absl::Status& status);
   void stop_daemon();
+  bool is_boot_recorded() const;  // Requires is_in_service().
 
   Environment& environment_;
   const Parameters& parameters_;
