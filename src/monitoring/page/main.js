@@ -142,6 +142,7 @@ async function refreshSelectedVolume(callApi) {
   if (!name) return;
   const {chart} = selected;
   const volume = await callApi('volume', {name});
+  if (volume.wait_reason.includes(`host ${volume.owner}, is down`)) chart.clearCurrentSample();
   renderVolume(volume, chart);
   // An owner that is down or has just changed leaves a gap in the chart.
   const activity = volume.owner &&
