@@ -22,6 +22,7 @@ these files name are language models.
 - [local-reads](local-reads.md): Keeping reads local beside a long tail.
 - [clones](clones.md): A parent reference and one cache per host.
 - [snapshot-protocol](snapshot-protocol.md): Taking a snapshot of one instant.
+- [snapshot-reads](snapshot-reads.md): Reading snapshots and ancestors by the rules of an owner.
 - [snapshot-streams](snapshot-streams.md): Sending snapshots through a pipe.
 - [volume-resize](volume-resize.md): Growing a volume that is in use.
 - [witnesses](witnesses.md): Membership changes that need no trust in etcd.
@@ -77,6 +78,9 @@ these files name are language models.
 - [fleet-simulation](fleet-simulation.md): The first, accelerated fleet simulation.
 - [patch-cycles](patch-cycles.md): Its replacement: patch cycles on a virtual clock.
 - [real-fleet](real-fleet.md): Runs with 600 and 1,800 real daemons.
+- [power-cut](power-cut.md): Why hosts that start together overloaded etcd.
+- [etcd-history](etcd-history.md): Bounding the size of etcd.
+- [space-admission](space-admission.md): One admission for flattens, rollbacks, restores and imports.
 
 ## Metadata, backup and recovery
 
@@ -100,6 +104,7 @@ these files name are language models.
 - [libvirt-hot-plug](libvirt-hot-plug.md): Adding a volume to a running domain.
 - [openstack](openstack.md): Who decides ownership under Cinder and Nova, and what their calls cost.
 - [client-descriptors](client-descriptors.md): Every descriptor that a client can pass, and what it could block.
+- [proof-of-a-save](proof-of-a-save.md): Restoring a domain only with proof that it ended in that save.
 - [cinder-deletion-records](cinder-deletion-records.md): What permits the Cinder driver to destroy data.
 
 ## Threads, network and latency
@@ -112,6 +117,7 @@ these files name are language models.
 - [send-offload](send-offload.md): Sending on workers, the other options timed on `real`, and starved guest threads.
 - [closed-loop-polling](closed-loop-polling.md): Priority and polling on idle hosts.
 - [core-rotation](core-rotation.md): Why real-time threads migrate, and when they have the priority.
+- [long-waits](long-waits.md): Taking real-time priority only after long waits.
 - [write-path](write-path.md): The profile and roofline of a write's threads, each change alone, and what stands in the way.
 - [delay-window](delay-window.md): The fair share's window at high latencies, and simultaneous probes.
 - [movable-volumes](movable-volumes.md): Moving a busy volume to another thread.

@@ -9,28 +9,27 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | Id | Trigger | Effect |
 |---|---|---|
 | [N47](N47-revoked-server-certificate.md) | A client's directory lacks the revocation of a server's certificate | That server can give the client false answers, but executes no command |
-| [G1](G1-refused-record.md), [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md), [G85](G85-full-thin-store-stops-cleaning.md) | A cluster is above 80%, a guest grows faster than copies move, or a thin store's file system is full | Growing volumes wait for space that the cluster has elsewhere. On a full file system all writes wait, and sometimes discards |
-| [L103](L103-memory-snapshot-restored.md), rest | The hook's background process is killed before a memory snapshot, or the host fails before etcd records it | `virsh restore` accepts its image after later writes, which corrupts the guest's file systems |
-| [G160, G161](G160-G161-remaining-refusals-of-a-rollback.md) | Another volume has filled the stores; a command of 0.5.0 rolls back a volume of over half a store | A rollback that would fit is refused. New with G102's fix |
-| [G103](G102-G103-rollback-or-flatten-without-space.md), rest | Concurrent flattens, a growing guest, or a clone of more than four ancestors, which flattens itself unchecked | The flatten fills the stores, and cannot be cancelled |
-| [G104](G104-K19-G149-K20-late-refusals.md), rest | A repeated incremental receive, or a restore with a hypervisor's certificate, on nearly full stores | It can be refused although it fits |
+| [G1](G1-refused-record.md), rest; [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md) | A cluster is above 80%, a guest grows faster than copies move, or another writer keeps a thin store's file system full | Growing volumes wait for space that the cluster has elsewhere. On such a file system, sometimes discards do too |
+| [G85](G85-full-thin-store-stops-cleaning.md), rest | A thin store that does not recycle starts on a full file system without a reserved segment | Writes wait until space is freed |
+| [L103](L103-memory-snapshot-restored.md), rest | The hook's background process stalls around a memory snapshot and a save | `virsh restore` accepts the snapshot's image after later writes |
+| [L127](L125-L128-restore-without-proof.md), rest | A client opens a stopped domain's leftover socket without `volume attach` | The restore misses its writes |
+| [L13](L13-connection-keeper.md), rest | The daemon and the keeper both end during a vhost-user migration | The guest can run with stale memory |
+| [G114, K10](G114-K10-upgrade-from-0.4.1.md) | An upgrade from 0.4.1: a volume is attached between the check and the switch, or a domain stops on a host that is not yet activated | The volume waits, or stays attached |
+| [G161](G160-G161-remaining-refusals-of-a-rollback.md), rest | A command of 0.5.0 flattens a clone, or a rollback's owner runs 0.5.0 | It can be refused although it fits |
+| [G189](G189-rollback-to-a-damaged-snapshot.md), rest | A block is lost between a rollback's two passes, or its host runs 0.5.0 | The volume stays `importing` |
+| [G103](G102-G103-rollback-or-flatten-without-space.md), rest | A guest grows during a flatten in an overcommitted cluster | The flatten fills the stores, and cannot be cancelled |
 | [G155](G154-G155-loss-of-one-of-two-zones.md), rest | The owner of a `spread` volume fails within 2 s of the other zone | The volume waits |
 | [G156](G156-repair-beside-a-full-store.md), rest | A guest grows faster than a repair into its host's other store | Two complete copies remain |
-| [G99](G99-probe-counts-a-hung-device.md) | A member's device hangs, and a migration's destination cannot reach another member | The migration succeeds, and writes then wait |
-| [G165](G165-expired-slices-starve-catch-ups.md) | Over a hundred catch-ups share sources of a few MiB/s | They stop, and the volumes stay at two copies |
-| [P37](../where-the-time-goes.md#600-hosts) | 600 hosts share 150 noisy machines | Most databases do not sustain 5,000 writes/s, even without a drain. The cause is unknown |
-| [G145](G145-started-chunks-starve-slices.md), rest | A store's queue of slices exceeds 30 s | Exports time out |
-| [W105](W103-W106-grants-approximate-the-protocol.md), rest | A drained host runs only a standby placement instance, which has no alias | It is called safe to reboot |
-| [P38](../where-the-time-goes.md#what-stands-in-the-way) | Real-time I/O threads migrate between cores, above all in a VM with stolen CPU time | Peak writes are a sixth lower, and four databases can fall seconds behind. New with P19's fix |
+| [P37](../delay-window.md) | A volume's latency exceeds 20 ms for a second (shown in a model), as probably with 600 hosts on noisy machines | Its delay window closes, and a database falls seconds behind |
+| [K24](K24-hosts-that-start-together.md), rest | 600 or more hosts start at once | Fixed in a reproduction with 16 hosts, and unverified at that size |
+| [P38](P38-needless-real-time-priority.md), rest | A host is saturated; a hypervisor steals a core or more | Peak writes are a fifth lower than in 0.5.0; four databases fall seconds behind |
 | [P19](P19-real-time-priority.md), rest | A guest's thread shares busy cores | Its write p99 is several milliseconds |
 | [P32](P32-copies-of-discarded-ranges.md), rest | Large ranges were discarded beside snapshots | Copies, `verify` and `send` take time in proportion to them |
-| [P35](P35-repeated-rollback.md), rest | A rollback is interrupted, or follows one to another snapshot | It rewrites blocks that were already restored |
 | [L80](L80-one-domain-acknowledges.md), rest | A domain with three members is lost during a move; a takeover reaches only one domain | The volume needs a salvage; the adopted writes are in that domain only |
 | [G95](G95-planner-does-not-finish.md), rest | A repair's targets keep dying until the volume lists 15 members | It waits for one to return |
 | [A18](A18-block-status-delays-other-volumes.md), rest | An NBD client floods `BLOCK_STATUS` | Other volumes of its thread are delayed |
-| [G150](G150-writes-on-spares-were-unreadable.md), rest | Only spares hold a write, and no copy has space | Exports and reads of snapshots wait |
 | [G8](G8-map-competes-for-free-segments.md), rest | Another writer fills the map's file system between two checkpoints | Writes wait for space there |
-| [G90](G90-recovery-exceeds-request-size.md), rest | A recovery's records exceed etcd's quota (from reading) | It fails after its seal |
+| [G90](G90-recovery-exceeds-request-size.md), rest | etcd's quota is below its default, and a recovery's records exceed it (from reading) | It fails after its seal |
 | [G16](G16-crash-under-a-running-guest.md) | A daemon crashes under a libvirt domain with NBD disks | The guest pauses, or gets errors |
 | [G62](G62-retained-replica-blocks-repair.md) | A repair fits only in place of a replica that was removed before a metadata recovery | It waits for space |
 | [G52](G52-removed-hosts-in-a-backup.md) | A recovery uses a backup from before a `host remove` that ran under 0.4.0 | That host needs `--lost` |
@@ -41,20 +40,13 @@ These have no report of their own:
 
 | Trigger | Effect |
 |---|---|
-| `volume detach` after two of three hosts have lost their stores | It times out, and does not name `attach --force`. |
 | One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
-
-Independent model testers have shown these on the real programs. No fix has been tried, and they have no test yet. The causes come from reading.
-
-| Id | Bug | Cause |
-|---|---|---|
-| W140 | A saved guest misses a growth by a multiple of 8,191 sectors | The ring holds a 13-bit hash of the size |
-| G148 | Concurrent deletions of one volume's snapshots expire | Conflicting swaps repeat without a queue |
-| G151 | A clone migrates to a host that cannot reach its parent | The probe covers only its own members |
-| G152 | A clone's reads wait without etcd, beside two online copies of its parent | The cache reloads the members only when all have failed |
-| P34 | Exports of clones and snapshots, and streams, ignore the copy rate | They use the guests' reader |
-
-G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and P30 are open in the same way; only G100 has a test. The README's known issues summarize them.
+| K18: any certificate that etcd 3.4.23 accepts | It can change any key. By their change logs, 3.4.42, 3.5.28 and 3.6.9 fix that; none was tested. |
+| K25: dozens of hosts drain at once | About 200 member changes a second limit them. |
+| K26: thin stores on one disk drain under a database's load | It takes minutes. |
+| K29: hundreds of `volume verify` at once | They saturate the leader. |
+| K31: the hook's background process is killed | Writes wait in a migration, and the next save has no proof. |
+| A cluster with 1,048,576 snapshots is drained | 3,778 of 8,192 volumes had moved after 420 s, and etcd used 15 GiB of memory. |
 
 ## All reports
 
@@ -85,7 +77,8 @@ G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and
   [L53-fenced-source-takes-volume-back](L53-fenced-source-takes-volume-back.md), [L54-replacement-on-previous-version](L54-replacement-on-previous-version.md),
   [L55-nbd-write-repeated-over-a-zeroing](L55-nbd-write-repeated-over-a-zeroing.md), [L56-absent-hosts-counted-as-removed](L56-absent-hosts-counted-as-removed.md),
   [L57-replaced-store-counted-as-surveyed](L57-replaced-store-counted-as-surveyed.md),
-  [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md), [L60-corrupt-tail-record](L60-corrupt-tail-record.md),
+  [L58-forced-deletion-beside-silent-hosts](L58-forced-deletion-beside-silent-hosts.md),
+  [L59-deletion-destroys-unsalvaged-writes](L59-deletion-destroys-unsalvaged-writes.md), [L60-corrupt-tail-record](L60-corrupt-tail-record.md),
   [L61-image-marked-corrupt](L61-image-marked-corrupt.md), [L62-export-opened-for-writing](L62-export-opened-for-writing.md),
   [L63-restart-between-heartbeats](L63-restart-between-heartbeats.md), [L64-volume-mirrored-onto-itself](L64-volume-mirrored-onto-itself.md),
   [L65-repeated-write-behind-the-budget](L65-repeated-write-behind-the-budget.md), [L66-omitted-volume-deletes-itself](L66-omitted-volume-deletes-itself.md),
@@ -104,7 +97,8 @@ G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and
   [L103-memory-snapshot-restored](L103-memory-snapshot-restored.md), [L104-hot-plug-beside-a-running-source](L104-hot-plug-beside-a-running-source.md),
   [L105-start-adopts-a-connected-client](L105-start-adopts-a-connected-client.md), [L106-abort-of-an-unrecorded-migration](L106-abort-of-an-unrecorded-migration.md),
   [L107-L108-superseded-receive](L107-L108-superseded-receive.md),
-  [L119-recovery-restores-a-failed-clone-without-its-parent](L119-recovery-restores-a-failed-clone-without-its-parent.md).
+  [L119-recovery-restores-a-failed-clone-without-its-parent](L119-recovery-restores-a-failed-clone-without-its-parent.md),
+  [L125-L128-restore-without-proof](L125-L128-restore-without-proof.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -154,14 +148,17 @@ G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and
   [W101-W102-owner-misses-a-late-swap](W101-W102-owner-misses-a-late-swap.md),
   [W103-W106-grants-approximate-the-protocol](W103-W106-grants-approximate-the-protocol.md),
   [W107-W108-G111-attached-snapshots](W107-W108-G111-attached-snapshots.md), [W109-deletion-passes-without-answer](W109-deletion-passes-without-answer.md),
-  [W111-W112-W119-W122-wrong-figures](W111-W112-W119-W122-wrong-figures.md), [W115-flatten-invalidates-a-saved-domain](W115-flatten-invalidates-a-saved-domain.md),
-  [W116-renamed-parent](W116-renamed-parent.md), [W118-resize-raced-snapshot](W118-resize-raced-snapshot.md),
+  [W111-W112-W119-W122-wrong-figures](W111-W112-W119-W122-wrong-figures.md),
+  [W114-G115-P29-snapshot-changes-without-an-owner](W114-G115-P29-snapshot-changes-without-an-owner.md),
+  [W115-flatten-invalidates-a-saved-domain](W115-flatten-invalidates-a-saved-domain.md), [W116-renamed-parent](W116-renamed-parent.md),
+  [W117-W140-W184-missed-resize](W117-W140-W184-missed-resize.md), [W118-resize-raced-snapshot](W118-resize-raced-snapshot.md),
   [W120-events-of-refused-steps](W120-events-of-refused-steps.md), [W121-K12-events-of-clones-and-streams](W121-K12-events-of-clones-and-streams.md),
-  [W124-release-overtook-domain-start](W124-release-overtook-domain-start.md),
+  [W123-status-page](W123-status-page.md), [W124-release-overtook-domain-start](W124-release-overtook-domain-start.md),
   [W130-reload-exempts-writes-from-the-limit](W130-reload-exempts-writes-from-the-limit.md), [W138-slow-member-waives-a-quorum](W138-slow-member-waives-a-quorum.md),
   [W139-removed-volume-stays-attached](W139-removed-volume-stays-attached.md), [W141-salvage-misses-a-receive](W141-salvage-misses-a-receive.md),
   [W143-scrub-omits-the-map](W143-scrub-omits-the-map.md), [W144-former-parent-returns](W144-former-parent-returns.md),
-  [W145-earlier-release-counted-as-standby](W145-earlier-release-counted-as-standby.md), [W146-nearly-full-without-a-cause](W146-nearly-full-without-a-cause.md).
+  [W145-earlier-release-counted-as-standby](W145-earlier-release-counted-as-standby.md), [W146-nearly-full-without-a-cause](W146-nearly-full-without-a-cause.md),
+  [W180-repeated-address-in-a-read](W180-repeated-address-in-a-read.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -218,21 +215,31 @@ G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and
   [G92-inventory-exceeds-frame-size](G92-inventory-exceeds-frame-size.md), [G93-deletion-reads-each-snapshot](G93-deletion-reads-each-snapshot.md),
   [G94-quadratic-start](G94-quadratic-start.md), [G95-planner-does-not-finish](G95-planner-does-not-finish.md),
   [G98-shedding-leaves-two-copies](G98-shedding-leaves-two-copies.md), [G99-probe-counts-a-hung-device](G99-probe-counts-a-hung-device.md),
+  [G100-owner-without-links-to-its-witnesses](G100-owner-without-links-to-its-witnesses.md),
   [G101-partial-discards-use-the-margin](G101-partial-discards-use-the-margin.md),
   [G102-G103-rollback-or-flatten-without-space](G102-G103-rollback-or-flatten-without-space.md),
-  [G104-K19-G149-K20-late-refusals](G104-K19-G149-K20-late-refusals.md), [G109-unreadable-sector](G109-unreadable-sector.md),
-  [G113-volume-named-twice](G113-volume-named-twice.md), [G116-G146-W142-documented-jobs](G116-G146-W142-documented-jobs.md),
+  [G104-K19-G149-K20-late-refusals](G104-K19-G149-K20-late-refusals.md), [G105-restart-renews-allowance](G105-restart-renews-allowance.md),
+  [G106-G108-P26-second-read-path](G106-G108-P26-second-read-path.md), [G107-G151-G152-ancestors-need-etcd](G107-G151-G152-ancestors-need-etcd.md),
+  [G109-unreadable-sector](G109-unreadable-sector.md), [G110-raw-store-changes-its-size](G110-raw-store-changes-its-size.md),
+  [G112-write-to-the-configuration](G112-write-to-the-configuration.md), [G113-volume-named-twice](G113-volume-named-twice.md),
+  [G114-K10-upgrade-from-0.4.1](G114-K10-upgrade-from-0.4.1.md), [G116-G146-W142-documented-jobs](G116-G146-W142-documented-jobs.md),
   [G117-snapshot-salvage-after-a-resize](G117-snapshot-salvage-after-a-resize.md), [G118-send-without-a-timeout](G118-send-without-a-timeout.md),
   [G119-killed-receive](G119-killed-receive.md), [G120-interrupted-revert-or-reimage](G120-interrupted-revert-or-reimage.md),
-  [G131-refusal-ends-the-collection](G131-refusal-ends-the-collection.md), [G132-killed-connection](G132-killed-connection.md),
-  [G144-salvage-of-an-unproven-snapshot](G144-salvage-of-an-unproven-snapshot.md), [G145-started-chunks-starve-slices](G145-started-chunks-starve-slices.md),
-  [G147-overwritten-damage-of-a-parent](G147-overwritten-damage-of-a-parent.md), [G150-writes-on-spares-were-unreadable](G150-writes-on-spares-were-unreadable.md),
-  [G153-endless-repair-blocks-its-host](G153-endless-repair-blocks-its-host.md), [G154-G155-loss-of-one-of-two-zones](G154-G155-loss-of-one-of-two-zones.md),
-  [G156-repair-beside-a-full-store](G156-repair-beside-a-full-store.md), [G157-snapshot-waits-for-the-limit](G157-snapshot-waits-for-the-limit.md),
+  [G121-G148-snapshot-commands](G121-G148-snapshot-commands.md), [G131-refusal-ends-the-collection](G131-refusal-ends-the-collection.md),
+  [G132-killed-connection](G132-killed-connection.md), [G144-salvage-of-an-unproven-snapshot](G144-salvage-of-an-unproven-snapshot.md),
+  [G145-started-chunks-starve-slices](G145-started-chunks-starve-slices.md), [G147-overwritten-damage-of-a-parent](G147-overwritten-damage-of-a-parent.md),
+  [G150-writes-on-spares-were-unreadable](G150-writes-on-spares-were-unreadable.md), [G153-endless-repair-blocks-its-host](G153-endless-repair-blocks-its-host.md),
+  [G154-G155-loss-of-one-of-two-zones](G154-G155-loss-of-one-of-two-zones.md), [G156-repair-beside-a-full-store](G156-repair-beside-a-full-store.md),
+  [G157-snapshot-waits-for-the-limit](G157-snapshot-waits-for-the-limit.md),
   [G158-G159-rollback-refused-although-it-fits](G158-G159-rollback-refused-although-it-fits.md),
   [G160-G161-remaining-refusals-of-a-rollback](G160-G161-remaining-refusals-of-a-rollback.md), [G163-cancelled-slices](G163-cancelled-slices.md),
   [G164-unreadable-blocks-of-the-last-copy](G164-unreadable-blocks-of-the-last-copy.md),
-  [G165-expired-slices-starve-catch-ups](G165-expired-slices-starve-catch-ups.md), [G175-flatten-stalls-after-a-migration](G175-flatten-stalls-after-a-migration.md).
+  [G165-expired-slices-starve-catch-ups](G165-expired-slices-starve-catch-ups.md), [G175-flatten-stalls-after-a-migration](G175-flatten-stalls-after-a-migration.md),
+  [G181-hot-plug-after-a-paused-restore](G181-hot-plug-after-a-paused-restore.md),
+  [G186-removal-and-deletion-wait-for-each-other](G186-removal-and-deletion-wait-for-each-other.md), [G187-G188-salvage-of-a-clone](G187-G188-salvage-of-a-clone.md),
+  [G189-rollback-to-a-damaged-snapshot](G189-rollback-to-a-damaged-snapshot.md), [G198-grpc-loses-its-certificates](G198-grpc-loses-its-certificates.md),
+  [G199-two-lost-stores-block-a-fence](G199-two-lost-stores-block-a-fence.md),
+  [G201-delayed-release-closes-a-connection](G201-delayed-release-closes-a-connection.md), [G204-receive-of-another-size](G204-receive-of-another-size.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
@@ -243,12 +250,17 @@ G100, G105 to G108, G110, G112, G114, G115, G121, W114, W117, W123, P26, P29 and
   [P17-no-spare-after-link-faults](P17-no-spare-after-link-faults.md), [P19-real-time-priority](P19-real-time-priority.md),
   [P20-jitter-collapses-the-copy-rate](P20-jitter-collapses-the-copy-rate.md), [P22-stall-removes-local-copy](P22-stall-removes-local-copy.md),
   [P24-hung-source](P24-hung-source.md), [P25-flattens-ignore-the-copy-rate](P25-flattens-ignore-the-copy-rate.md),
-  [P31-uncollected-snapshots-and-imports](P31-uncollected-snapshots-and-imports.md), [P32-copies-of-discarded-ranges](P32-copies-of-discarded-ranges.md),
-  [P35-repeated-rollback](P35-repeated-rollback.md), [P36-window-closed-by-external-delay](P36-window-closed-by-external-delay.md).
-- **Other:** [E1-thread-sanitizer-suppressions](E1-thread-sanitizer-suppressions.md), [N2-abandoned-member](N2-abandoned-member.md),
+  [P30-open-segment-for-each-replica](P30-open-segment-for-each-replica.md), [P31-uncollected-snapshots-and-imports](P31-uncollected-snapshots-and-imports.md),
+  [P32-copies-of-discarded-ranges](P32-copies-of-discarded-ranges.md), [P34-snapshot-exports-ignore-copy-rate](P34-snapshot-exports-ignore-copy-rate.md),
+  [P35-repeated-rollback](P35-repeated-rollback.md), [P36-window-closed-by-external-delay](P36-window-closed-by-external-delay.md),
+  [P38-needless-real-time-priority](P38-needless-real-time-priority.md), [P47-repairs-starve-merged-reads](P47-repairs-starve-merged-reads.md),
+  [P48-budget-of-former-cores](P48-budget-of-former-cores.md).
+- **Other:** [E1-thread-sanitizer-suppressions](E1-thread-sanitizer-suppressions.md), [K6-removed-host-returns](K6-removed-host-returns.md),
+  [K8-commands-on-a-rolled-back-etcd](K8-commands-on-a-rolled-back-etcd.md), [K11-second-hung-etcd-member](K11-second-hung-etcd-member.md),
+  [K24-hosts-that-start-together](K24-hosts-that-start-together.md), [N2-abandoned-member](N2-abandoned-member.md),
   [N7-failure-after-the-seal](N7-failure-after-the-seal.md), [N15-lagging-copy](N15-lagging-copy.md),
   [N24-opening-without-a-reserve](N24-opening-without-a-reserve.md), [N33-late-start-failure](N33-late-start-failure.md),
   [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md), [N47-revoked-server-certificate](N47-revoked-server-certificate.md),
-  [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md), [guest-memory-file-refused](guest-memory-file-refused.md),
-  [recovery-aborts-at-a-claim-during-an-import](recovery-aborts-at-a-claim-during-an-import.md), [replies-on-a-hung-device](replies-on-a-hung-device.md),
-  [simulator-lost-hosts-beside-a-rollback](simulator-lost-hosts-beside-a-rollback.md).
+  [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md), [flaky-tests-after-the-speed-work](flaky-tests-after-the-speed-work.md),
+  [guest-memory-file-refused](guest-memory-file-refused.md), [recovery-aborts-at-a-claim-during-an-import](recovery-aborts-at-a-claim-during-an-import.md),
+  [replies-on-a-hung-device](replies-on-a-hung-device.md), [simulator-lost-hosts-beside-a-rollback](simulator-lost-hosts-beside-a-rollback.md).
