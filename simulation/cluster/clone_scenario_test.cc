@@ -1,5 +1,6 @@
 // Scripted races and faults around clones. The checkers report most failures.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "metadata/clones.h"
 #include "metadata/dependents.h"
@@ -531,15 +532,28 @@ TEST_P(CloneScenarioTest, InheritedBlocksNeedNoEtcdAfterASwitchover) {
 TEST_P(CloneScenarioTest, MigrationNeedsADestinationThatReachesTheParent) {
   const auto [source, destination] = start_distant_clone();
   partition_hosts({destination}, {owner, first_peer, second_peer});
-  for (const Command command : {Command::kPrepareMigration, Command::kMigrate}) {
-    EXPECT_FALSE(run_command(command, *destination));
-    EXPECT_THAT(simulation->get_operator().get_last_status().message(),
-                testing::HasSubstr("cannot read its ancestor"));
-    ASSERT_TRUE(simulation->run_for(1s));
-    EXPECT_EQ(&get_owner(), source);
-  }
+  EXPECT_FALSE(run_command(Command::kPrepareMigration, *destination));
+  EXPECT_THAT(simulation->get_operator().get_last_status().message(),
+              testing::HasSubstr("cannot read its ancestor"));
+  ASSERT_TRUE(simulation->run_for(1s));
+  EXPECT_EQ(&get_owner(), source);
   get_fabric().heal_partitions();
   EXPECT_TRUE(run_command(Command::kMigrate, *destination));
+}
+
+TEST_P(CloneScenarioTest, UnpreparedMigrationNeedsADestinationThatReachesTheParent) {
+  const auto [source, destination] = start_distant_clone();
+  partition_hosts({destination}, {owner, first_peer, second_peer});
+  const bool has_migrated = run_command(Command::kMigrate, *destination);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_migrated) << "G151", "G151");
+  get_fabric().heal_partitions();
+}
+
+TEST_P(CloneScenarioTest, UnpreparedMigrationNeedsNoEtcd) {
+  const auto [source, destination] = start_distant_clone();
+  destination->get_key_values().set_reachable(false);
+  ASSERT_TRUE(run_command(Command::kMigrate, *destination));
+  EXPECT_TRUE(write_block(*destination));
 }
 
 TEST_P(CloneScenarioTest, InheritedBlocksNeedNoEtcdAfterTheParentHasMoved) {

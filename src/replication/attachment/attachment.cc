@@ -279,17 +279,9 @@ void Attachment::execute_effect(ForwardReads) {
   schedule_member_probe();
 }
 
-// After a preparation the guest may already run here, and waiting for an ancestor would stop its
-// writes too.
+// The guest waits for the release, so this probes no ancestor: its members may be known only to
+// etcd.
 void Attachment::execute_effect(const SendRelease& effect) {
-  if (!effect.request.has_direct()) return probe_before_release(effect);
-  probe_ancestors([this, effect](const absl::Status& status) {
-    status.ok() ? probe_before_release(effect)
-                : dispatch_event(MembersUnreachable{status, /*is_source_reachable=*/false});
-  });
-}
-
-void Attachment::probe_before_release(const SendRelease& effect) {
   if (effect.is_retry || host_.loop.get_time() < probe_expiry_time_) return send_release(effect);
   probe_members([this, effect](const absl::Status& status) {
     const bool is_source_reachable = member_probe_->has_answered(get_source_host());

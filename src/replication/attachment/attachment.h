@@ -142,7 +142,6 @@ class Attachment final : public BlockDevice, private Owner::Listener {
   void probe_members(StatusCallback done);
   void schedule_member_probe();
   void send_preparation(const attachment_effect::SendPreparation& effect);
-  void probe_before_release(const attachment_effect::SendRelease& effect);
   void send_release(const attachment_effect::SendRelease& effect);
   void dispatch_event(const AttachmentEvent& event);
   void execute_effect(attachment_effect::EnterState effect);
