@@ -16,3 +16,19 @@ also leaves the volume unchanged. The error and the manual name the remedies.
 **What remains.** A block can be damaged between the two passes. A volume that is `importing` already is not verified, and neither is one on a host of 0.5.0. The error then names the same remedies, except on that host.
 
 **Test.** `test_rollback_to_a_damaged_snapshot_changes_nothing`.
+
+## Regressions of the fix
+
+An independent model tester of space and snapshots found these three.
+
+**G207: the snapshot could be deleted during the first pass**, because the record names it only afterwards. The rollback then failed. The placement service now remembers the target from the command's
+first request, and refuses its deletion while the volume has that command's attachment. Refusing every deletion during a transfer was rejected: it would also block retention during an export or a restore.
+A new leader learns the target only from the command's next request. A deletion before that succeeds, and the rollback fails with the volume unchanged. Closing that gap needs a field in the record.
+Test: `OnlyTheTargetCannotBeDeletedWhileARollbackVerifiesIt`.
+
+**G208: a rollback reserved a whole second copy** whenever that fitted, so imports that fitted were refused. It now always reserves what was counted, and holds nothing during the count. A rollback that
+adds blocks discards first, so that it stays within that reservation. That costs another listing of its changed blocks. Test: `RollbackReservesOnlyItsCountedBlocks`.
+
+**G209: a clone's rollback waited for a parent that it did not need**, because the count listed the unchanged, inherited blocks between the changed ones. It now lists the clone's own snapshot first, and the
+ancestors only if a changed block is inherited. That listing still covers a whole range, so it may wait for a more distant ancestor than it needs. One listing per changed range would avoid that,
+but takes sequential round trips for each of a guest's scattered writes. Test: `RollbackOfOwnBlocksNeedsNoParent`.

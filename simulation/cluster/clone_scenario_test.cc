@@ -569,6 +569,36 @@ TEST_P(CloneScenarioTest, InheritedBlocksNeedNoEtcdAfterTheParentHasMoved) {
   EXPECT_TRUE(read_inherited_block(*source));
 }
 
+TEST_P(CloneScenarioTest, RollbackOfOwnBlocksNeedsNoParent) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(12));
+  parent = volume;
+  snapshot = create_snapshot(*parent);
+  const auto shares_host = [&] {
+    return std::ranges::any_of(Hosts{owner, first_peer, second_peer}, [&](const Host* host) {
+      return get_role(*host) != proto::ROLE_UNSPECIFIED;
+    });
+  };
+  for (int count = 0; count < 20 && shares_host(); ++count)
+    volume = &create_clone(*parent, snapshot);
+  ASSERT_FALSE(shares_host());
+  const auto& members = volume->record.members();
+  const Host& host =
+      cluster->get_host(std::ranges::find(members, proto::ROLE_FULL, &proto::Member::role)->host());
+  ASSERT_TRUE(run_command(Command::kAttach, host));
+  const auto write_first_and_last_block = [&] {
+    start_write_of_last_sector(host);
+    return simulation->run_for(1s) && write_block(host);
+  };
+  ASSERT_TRUE(write_first_and_last_block());
+  const proto::Snapshot target = create_snapshot(*volume);
+  ASSERT_TRUE(write_first_and_last_block());
+  ASSERT_TRUE(run_command(Command::kDetach, host));
+  for (Host* parent_host : {owner, first_peer, second_peer}) parent_host->get_process().crash();
+  simulation->get_transfer_client().roll_back_volume(*volume, target, host.get_name());
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return cluster->environment.counters["record: rollback finished"] == 1; }, 20s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CloneScenarioTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace

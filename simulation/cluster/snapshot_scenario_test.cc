@@ -300,6 +300,46 @@ TEST_P(SnapshotScenarioTest, VerificationCancelsTheEarlierOnesOfItsVolume) {
   EXPECT_GE(cluster->environment.counters["command: volume verify failed"], 15);
 }
 
+TEST_P(SnapshotScenarioTest, OnlyTheTargetCannotBeDeletedWhileARollbackVerifiesIt) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  TransferClient& transfers = simulation->get_transfer_client();
+  transfers.roll_back_volume(*volume, volume->record.snapshots(0), owner->get_name());
+  ASSERT_TRUE(
+      cluster->run_until([&] { return simulation->get_operator().get_pending_count() == 0; }, 5s));
+  owner->get_process().pause();
+  ASSERT_TRUE(simulation->run_for(20ms));
+  ASSERT_FALSE(volume->record.is_importing());
+  EXPECT_FALSE(delete_snapshot(0));
+  ASSERT_THAT(get_client().get_last_status().ToString(), testing::HasSubstr("has not finished"));
+  get_client().delete_snapshot(*volume, volume->record.snapshots(1));
+  ASSERT_TRUE(simulation->run_for(20ms));
+  ASSERT_FALSE(volume->record.is_importing());
+  owner->get_process().resume();
+  EXPECT_TRUE(wait_for_client());
+  ASSERT_TRUE(cluster->run_until([&] { return transfers.get_pending_count() == 0; }, 20s));
+  EXPECT_EQ(cluster->environment.counters["record: rollback finished"], 1);
+  EXPECT_TRUE(delete_snapshot(0));
+}
+
+TEST_P(SnapshotScenarioTest, RollbackReservesOnlyItsCountedBlocks) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  ASSERT_TRUE(simulation->run_for(15s));
+  uint64_t live_bytes = 0;
+  for (Host* host : {owner, first_peer, second_peer})
+    live_bytes = std::max(live_bytes, host->get_device().get_store()->get_usage().live_bytes);
+  simulation->get_transfer_client().roll_back_volume(*volume, volume->record.snapshots(0),
+                                                     owner->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.is_importing(); }, 5s));
+  EXPECT_GT(volume->record.reserved_copy_bytes(), 0);
+  EXPECT_LE(volume->record.reserved_copy_bytes(), live_bytes);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotScenarioTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace

@@ -165,14 +165,16 @@ void SnapshotCommands::delete_snapshot(const proto::SnapshotRequest& request,
 void SnapshotCommands::start_deletion(const proto::SnapshotRequest& request,
                                       const CommandLimits& limits, EmptyCallback done) {
   const auto marked = std::make_shared<proto::Snapshot>();
-  const auto mark = [request, marked,
+  const auto mark = [this, request, marked,
                      id = context_.draw_id()](proto::VolumeRecord& record) -> absl::Status {
     // A concurrent deletion may have freed the name for another snapshot.
     if (marked->id() != 0 && metadata::find_snapshot(record, marked->id()) == nullptr)
       return absl::OkStatus();
     REMORA_ASSIGN_OR_RETURN(*marked, metadata::get_snapshot(record, request.snapshot()));
     REMORA_RETURN_IF_ERROR(metadata::check_snapshot_is_detached(record, *marked));
-    if (record.rollback_snapshot_id() == marked->id()) {
+    if (record.rollback_snapshot_id() == marked->id() ||
+        pending_rollbacks_.contains(
+            {record.id(), record.attachment().transfer_id(), marked->id()})) {
       return absl::FailedPreconditionError(
           fmt::format("the rollback of volume '{}' to snapshot '{}' has not finished",
                       record.name(), marked->name()));
@@ -283,6 +285,13 @@ void SnapshotCommands::roll_back_volume(const proto::SnapshotRequest& request,
     proto::VolumeRecord next = record;
     if (absl::Status status = metadata::apply_update(next, update); !status.ok())
       return done(status);
+    // A failed rollback's entry has no effect after its detach, and stays until the volume is
+    // deleted.
+    std::erase_if(pending_rollbacks_, [this](const PendingRollback& other) {
+      return context_.catalog.find_volume(VolumeId(other.volume_id)) == nullptr;
+    });
+    const PendingRollback pending{record.id(), request.transfer_id(), snapshot->id()};
+    pending_rollbacks_.insert(pending);
     auto begin = [=, this](const SpaceAdmission& admission, ProgressCallback done) {
       if (admission.is_pending) {
         proto::RollbackProgress progress;
@@ -290,6 +299,7 @@ void SnapshotCommands::roll_back_volume(const proto::SnapshotRequest& request,
         return done(progress);
       }
       auto poll = [=, this](const proto::VolumeSummary&, ProgressCallback done) {
+        pending_rollbacks_.erase(pending);
         poll_rollback(update, host, admission.is_space_scarce, limits, std::move(done));
       };
       update_volume(context_, lifetime_, admission.update, limits,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "placement/commands/ownership_calls.h"
 #include "placement/commands/snapshot_queue.h"
 #include "proto/snapshots.pb.h"
@@ -29,6 +31,15 @@ class SnapshotCommands {
                         ProgressCallback done);
 
  private:
+  // A rollback whose snapshot the owner is still verifying, so that the record does not name it
+  // yet.
+  struct PendingRollback {
+    uint64_t volume_id;
+    uint64_t transfer_id;
+    uint64_t snapshot_id;
+    auto operator<=>(const PendingRollback&) const = default;
+  };
+
   // Is idempotent, and edits only the record's snapshots.
   using Change = std::function<absl::Status(proto::VolumeRecord&)>;
   using VolumeCallback = ResultCallback<VersionedVolume>;
@@ -53,6 +64,7 @@ class SnapshotCommands {
 
   Context context_;
   SnapshotQueue queue_{context_.loop};
+  std::set<PendingRollback> pending_rollbacks_;  // Each poll of the command adds its entry again.
   Lifetime lifetime_;
 };
 

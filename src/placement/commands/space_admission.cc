@@ -56,8 +56,7 @@ absl::StatusOr<SpaceAdmission> reserve_space(Context context, const proto::Volum
   copy_bytes = std::max(copy_bytes, get_reserved_copy_bytes(record));
   update.set_reserved_copy_bytes(copy_bytes);
   return SpaceAdmission{std::move(update),
-                        context.hosts.get_growths().hold_growth(record, copy_bytes),
-                        /*is_space_scarce=*/counts != nullptr};
+                        context.hosts.get_growths().hold_growth(record, copy_bytes)};
 }
 
 bool is_written_since_last_snapshot(const proto::VolumeRecord& record) {
@@ -94,12 +93,18 @@ void admit_update(Context context, const proto::VolumeRecord& record, proto::Vol
   request.set_rollback_snapshot_id(update.rollback_snapshot_id());
   context.monitor.call_host(
       record.attachment().host(), rpc::kCountChanges, request, kHostTimeout,
-      [=, done = std::move(done)](const absl::StatusOr<proto::ChangeCounts>& counts) mutable {
+      // Does not capture `bound`, whose hold would reserve space during the count.
+      [context, record, update, fits_bound = bound.ok(),
+       done = std::move(done)](const absl::StatusOr<proto::ChangeCounts>& counts) mutable {
         // A host of version 0.5.0 cannot count.
-        if (absl::IsUnimplemented(counts.status())) return done(std::move(bound));
+        if (absl::IsUnimplemented(counts.status()))
+          return done(reserve_space(context, record, update, nullptr));
         if (!counts.ok()) return done(counts.status());
         if (!counts->is_finished()) return done(SpaceAdmission{.is_pending = true});
-        done(bound.ok() ? std::move(bound) : reserve_space(context, record, update, &*counts));
+        auto admission = reserve_space(context, record, update, &*counts);
+        // A rollback that adds blocks stays within its reservation only if it discards first.
+        if (admission.ok()) admission->is_space_scarce = !fits_bound || counts->added_bytes() != 0;
+        done(std::move(admission));
       });
 }
 

@@ -1,5 +1,5 @@
-// Decides whether a flatten, restore or rollback fits, and reserves its space. Each is first tried
-// with a bound from the hosts' reports, and the blocks are counted only if that does not fit.
+// Decides whether a flatten, restore or rollback fits, and reserves its space. A rollback's blocks
+// are always counted, and the others' only if a bound from the hosts' reports does not fit.
 #pragma once
 
 #include "placement/control/context.h"

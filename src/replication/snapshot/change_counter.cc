@@ -1,6 +1,7 @@
 #include "replication/snapshot/change_counter.h"
 
 #include "replication/protocol/wire.h"
+#include "replication/snapshot/layered_reader.h"
 #include "replication/snapshot/rollback.h"
 
 namespace remora {
@@ -23,6 +24,7 @@ ChangeCounter::ChangeCounter(const HostContext& host, const proto::VolumeRecord&
                                           : divide_rounding_up(target->size_bytes(), kBlockBytes)),
       changes_(target == nullptr ? open_member_reader(host, record, *record.snapshots().rbegin())
                                  : open_change_reader(host, record, *target)),
+      own_content_(target == nullptr ? nullptr : open_member_reader(host, record, *target)),
       content_(target == nullptr ? nullptr : open_content_reader(host, record, *target)),
       wait_timer_(host.loop) {
   list_changes(BlockIndex());
@@ -59,8 +61,10 @@ void ChangeCounter::list_content(BlockIndex next_block) {
   if (changed_blocks_.empty()) return list_changes(next_block);
   const BlockSet::Interval range{changed_blocks_.intervals().front().begin,
                                  changed_blocks_.intervals().back().end};
-  content_->list_blocks(
-      range, Sequence(), [=, this](IoError error, const BlockListing& listing, Bytes) {
+  // The range includes unchanged blocks, for which a clone must not wait for its parent.
+  const bool is_own = range.begin >= own_end_block_;
+  (is_own ? *own_content_ : *content_)
+      .list_blocks(range, Sequence(), [=, this](IoError error, const BlockListing& listing, Bytes) {
         if (error != IoError::kNone) return fail(error);
         BlockSet unchanged_blocks(range.begin, range.end);
         unchanged_blocks.remove(changed_blocks_);
@@ -72,7 +76,12 @@ void ChangeCounter::list_content(BlockIndex next_block) {
         counts_.set_restored_bytes(counts_.restored_bytes() + count_bytes(restored_blocks));
         restored_blocks.remove(unshared_blocks_);
         counts_.set_added_bytes(counts_.added_bytes() + count_bytes(restored_blocks));
-        changed_blocks_.remove(range.begin, listing.end_block);
+        BlockSet counted_blocks(range.begin, listing.end_block);
+        if (is_own) {
+          counted_blocks.remove(find_unwritten_blocks(range.begin, listing));
+          own_end_block_ = listing.end_block;
+        }
+        changed_blocks_.remove(counted_blocks);
         list_content(next_block);
       });
 }

@@ -29,8 +29,10 @@ class ChangeCounter {
   const BlockIndex end_block_;
   const BlockIndex target_end_block_;  // Zero without a target.
   std::unique_ptr<MemberSnapshotReader> changes_;
+  std::unique_ptr<SnapshotReader> own_content_;  // Without the inherited blocks.
   std::unique_ptr<SnapshotReader> content_;
-  BlockSet changed_blocks_;  // These two are of the last listing.
+  BlockIndex own_end_block_;  // Of the last listing of `own_content_`.
+  BlockSet changed_blocks_;   // These two are of the last listing.
   BlockSet unshared_blocks_;
   proto::ChangeCounts counts_;
   absl::Status status_;
