@@ -11,3 +11,13 @@
   If the restored volume is unproven, another recovery deletes it.
 - **Tests:** `test_write_that_a_salvage_has_missed_survives_the_deletion`, `ReturningMembersKeepWritesThatASalvageHasMissed`,
   `ReturningMembersObeyTheDeletionOfACompletelySalvagedVolume`, `UndoesADeletionOnlyForWritesThatItsSalvageLacks`. The mutations are in `deletion_rules.toml`.
+
+## Two gaps of that fix, found by an independent tester
+
+- **L143:** a salvage with outdated or unreadable ranges also lacks writes *below* its end, and returning hosts deleted those. Such a salvage now names the
+  hosts of the members that it could not read, in `awaited_hosts` of its last request. Their tombstones have the end 0, so they keep any write.
+  One lower end in all tombstones was rejected: the members that the salvage has read would then keep their replicas too, even if the others are lost for good.
+  A returning member is kept even if it lacks those ranges as well. Defects of a clone's ancestors do not count.
+  Tests: `test_block_that_a_salvage_could_not_read_survives_the_deletion`, `UnreadMembersKeepWritesBelowTheEndOfAnIncompleteSalvage`.
+- **G212:** the recovery restored such a clone after the deletion of its parent, and did not say so. `incomplete_volumes` now lists every restored clone
+  whose parent is not restored. Its inherited reads still wait. Test: `ReportsACloneWithoutItsParentAsIncomplete`.

@@ -56,13 +56,17 @@ class RecordedDeletionTest : public IdleClusterFixture {
   }
 
   // Returns how many full members remain after their hosts have returned.
-  ptrdiff_t delete_salvaged_volume(uint64_t missed_write_count) {
+  ptrdiff_t delete_salvaged_volume(uint64_t missed_write_count,
+                                   const std::set<Host*>& awaited_hosts = {}) {
+    MonitoredVolume salvaged(cluster->environment, volume->record);
+    for (Host* host : awaited_hosts)
+      salvaged.record.mutable_missing_proof()->add_awaited_hosts(host->get_name());
     const Sequence end(volume->record.last_end());
     const auto has_replica = [](Host* host) {
       return !host->get_device().get_store()->get_replicas().empty();
     };
     run_only_hosts(unlisted_hosts);
-    simulation->get_operator().finish_salvage(*volume, end - missed_write_count);
+    simulation->get_operator().finish_salvage(salvaged, end - missed_write_count);
     EXPECT_TRUE(simulation->run_for(1s));
     force_deletion();
     run_only_hosts(all_hosts);
@@ -86,6 +90,14 @@ TEST_P(RecordedDeletionTest, OtherHostsRecordADeletionThatNoMemberAnswers) {
 TEST_P(RecordedDeletionTest, ReturningMembersKeepWritesThatASalvageHasMissed) {
   if (delete_salvaged_volume(/*missed_write_count=*/2) != kCopyCount)
     cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+}
+
+TEST_P(RecordedDeletionTest, UnreadMembersKeepWritesBelowTheEndOfAnIncompleteSalvage) {
+  const ptrdiff_t kept_count =
+      delete_salvaged_volume(/*missed_write_count=*/0, {owner, first_peer});
+  if (kept_count < 2)
+    cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+  EXPECT_TRUE(second_peer->get_device().get_store()->get_replicas().empty());
 }
 
 TEST_P(RecordedDeletionTest, ReturningMembersObeyTheDeletionOfACompletelySalvagedVolume) {

@@ -167,7 +167,7 @@ Output describe_recovery(const proto::RecoveryReport& report, bool is_dry_run) {
   };
   add_list("deleted_volumes", report.deleted_volumes(), "Deleted");
   add_list("incomplete_volumes", report.incomplete_volumes(),
-           "Fewer than three replicas (their hosts are lost, or they were being deleted)");
+           "Fewer than three replicas or no parent (hosts are lost, or they were being deleted)");
   add_list("renamed_volumes", report.renamed_volumes(), "Renamed, since a newer one has the name");
   add_list("unrecoverable_volumes", report.unrecoverable_volumes(),
            "Not recovered, for lack of a current record (their replicas are kept)");

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "metadata/clones.h"
 #include "metadata/generation.h"
 #include "metadata/keys.h"
+#include "metadata/snapshots.h"
 #include "metadata/volume_records.h"
 #include "proto/copy_limits.pb.h"
 #include "recovery/host_decision.h"
@@ -102,8 +104,20 @@ void write_record(const RecoveryFacts& facts, proto::VolumeRecord record, Rebuil
   }
 }
 
-void report_volume(VolumeId id, const Remains& volume, const VolumeDecision& decision,
+bool lacks_parent(const proto::VolumeRecord& record,
+                  const std::map<VolumeId, VolumeDecision>& decisions) {
+  const proto::Ancestor* parent = metadata::find_required_parent(record);
+  if (parent == nullptr) return false;
+  const auto source = decisions.find(VolumeId(parent->volume_id()));
+  return source == decisions.end() ||
+         source->second.outcome != VolumeDecision::Outcome::kRestored ||
+         metadata::find_snapshot(source->second.record, parent->snapshot_id()) == nullptr;
+}
+
+void report_volume(VolumeId id, const Remains& volume,
+                   const std::map<VolumeId, VolumeDecision>& decisions,
                    proto::RecoveryReport& report) {
+  const VolumeDecision& decision = decisions.at(id);
   const proto::VolumeRecord& record = decision.record;
   switch (decision.outcome) {
     case VolumeDecision::Outcome::kUnknown:
@@ -120,7 +134,9 @@ void report_volume(VolumeId id, const Remains& volume, const VolumeDecision& dec
   }
   report.set_volume_count(report.volume_count() + 1);
   if (decision.is_renamed) report.add_renamed_volumes(record.name());
-  if (record.opened_epoch() != 0 && std::ssize(volume.get_replicas()) < kCopyCount)
+  const bool lacks_replicas =
+      record.opened_epoch() != 0 && std::ssize(volume.get_replicas()) < kCopyCount;
+  if (lacks_replicas || lacks_parent(record, decisions))
     report.add_incomplete_volumes(record.name());
   if (!record.has_missing_proof()) return;
   proto::RecoveryReport::UnprovenVolume& entry = *report.add_unproven_volumes();
@@ -140,7 +156,6 @@ DecidedVolumes write_volumes(const RecoveryFacts& facts, RebuiltMetadata& result
   for (const auto& [revision, id] : newest_first) {
     const VolumeDecision& decision = decisions[id] =
         decide_volume(facts, facts.volumes.at(id), used_names);
-    report_volume(id, facts.volumes.at(id), decision, result.report);
     proto::Tombstone tombstone;
     tombstone.set_volume_id(id.value());
     tombstone.mutable_dependents_check()->set_snapshots_version(UINT64_MAX);
@@ -160,6 +175,8 @@ DecidedVolumes write_volumes(const RecoveryFacts& facts, RebuiltMetadata& result
     decided.named_hosts.insert(
         {record.attachment().host(), record.successor().attachment().host()});
   }
+  for (const auto& [revision, id] : newest_first)
+    report_volume(id, facts.volumes.at(id), decisions, result.report);
   mark_missing_dependents(facts, decisions);
   for (const VolumeId id : decided.restored_ids)
     write_record(facts, std::move(decisions.at(id).record), result);

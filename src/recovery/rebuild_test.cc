@@ -205,6 +205,26 @@ TEST_F(DependentsRebuildTest, DigestThatLagsOneCloneOrAnIntactEtcdMarksNothing) 
   EXPECT_EQ(rebuild_missing_digest(), 0);
 }
 
+TEST_F(DependentsRebuildTest, ReportsACloneWithoutItsParentAsIncomplete) {
+  proto::VersionedRecord clone = make_clone(2);
+  clone.mutable_record()->mutable_lineage()->mutable_ancestors(0)->set_volume_id(1);
+  add_replicas(clone);
+  rebuild();
+  EXPECT_THAT(result.report.incomplete_volumes(), ElementsAre("clone2"));
+
+  proto::VersionedRecord parent = make_parent(0);
+  add_replicas(parent);
+  rebuild();
+  EXPECT_THAT(result.report.incomplete_volumes(), ElementsAre());
+
+  parent.set_revision(11);
+  parent.mutable_record()->set_snapshots_version(1);
+  parent.mutable_record()->clear_snapshots();
+  add_keys(etcd, parent);
+  rebuild();
+  EXPECT_THAT(result.report.incomplete_volumes(), ElementsAre("clone2"));
+}
+
 TEST_F(DependentsRebuildTest, DeletesAnUnopenedCloneOnlyAfterTheDeletionOfItsParent) {
   proto::VersionedRecord clone = make_clone(2);
   clone.mutable_record()->mutable_lineage()->mutable_ancestors(0)->set_volume_id(1);

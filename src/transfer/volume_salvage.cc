@@ -189,6 +189,17 @@ class Salvage {
     return result;
   }
 
+  // Returns the request of kFinishSalvage. A missing member may have the blocks that are outdated
+  // or unreadable in the volume's own layer.
+  proto::VolumeRecord make_salvaged_record(proto::VolumeRecord record) const {
+    record.set_committed_sequence(survey_.end.value());
+    record.clear_missing_proof();
+    if (survey_.outdated_chunks.empty() && merger_.get_unreadable_blocks().empty()) return record;
+    for (const auto& [member, cause] : survey_.missing_members)
+      record.mutable_missing_proof()->add_awaited_hosts(member.host());
+    return record;
+  }
+
  private:
   // A defect of an ancestor counts only in the blocks that no later layer has written.
   absl::Status copy_inherited_blocks(ChunkIndex chunk, ChunkMerger::RangeWriter write_range) {
@@ -289,8 +300,7 @@ absl::StatusOr<SalvageResult> run_salvage(PlacementClient& client,
   }
   // Without this, `volume delete --force` is refused and names the remedy. The copy is unaffected.
   if (!arguments.is_dry_run && !arguments.reads_lost_writes && !survey.is_snapshot) {
-    proto::VolumeRecord record = sources.record();
-    record.set_committed_sequence(survey.end.value());
+    const proto::VolumeRecord record = salvage.make_salvaged_record(sources.record());
     client.call_idempotent(rpc::kFinishSalvage, record).IgnoreError();
   }
   return salvage.get_result();

@@ -9,7 +9,8 @@ import pytest
 from tests.integration.test_partial_recovery import list_member_hosts, recover_metadata
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB, CommandError
-from tests.support.guest import create_filled_guest
+from tests.support.disk_faults import corrupt_stored_data
+from tests.support.guest import BLOCK_BYTES, create_filled_guest
 from tests.support.waiting import wait_until
 
 
@@ -78,3 +79,27 @@ def test_write_that_a_salvage_has_missed_survives_the_deletion(cluster, tmp_path
     volume.run("delete")
     for host in cluster.get_host_names():
         cluster.wait_until_empty(host)
+
+
+@pytest.mark.cluster(nodes=4)
+def test_block_that_a_salvage_could_not_read_survives_the_deletion(cluster, tmp_path):
+    guest = create_filled_guest(cluster, MIB)
+    volume = guest.volume
+    volume.wait_until_converged()
+    full_hosts = set(list_member_hosts(volume, "full"))
+    survivor = max(full_hosts - {"host0"})
+    holders = sorted(set(cluster.get_host_names()) - {survivor})
+    volume.run("detach")
+    kill_hosts(cluster, *holders)
+    corrupt_stored_data(cluster, survivor, guest.expected[:BLOCK_BYTES])
+    report = run_incomplete_salvage(volume, f"--output {tmp_path}/db.raw")
+    assert report["unreadable_ranges"] == [{"offset_bytes": 0, "length_bytes": BLOCK_BYTES}]
+    volume.run("delete", "--force")
+    cluster.wait_until_empty(survivor)
+
+    cluster.restart(*holders)
+    wait_until(lambda: "restores that volume" in json.dumps(cluster.run("status")),
+               description="a holder to report its writes")
+    recover_metadata(cluster)
+    guest.connect(volume.attach("host0", is_forced=True))
+    guest.check_content()

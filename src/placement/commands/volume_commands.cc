@@ -76,12 +76,15 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   return record;
 }
 
-void add_salvaged_end(uint64_t epoch, uint64_t sequence, Transaction& transaction) {
+// Any write of a member on `awaited_hosts` may be one that the salvage lacks.
+void add_salvaged_end(uint64_t epoch, uint64_t sequence, const std::set<std::string>& awaited_hosts,
+                      Transaction& transaction) {
   for (auto& put : transaction.puts) {
     if (!metadata::is_tombstone_key(put.key)) continue;
     auto tombstone = *metadata::decode_value<proto::Tombstone>({put.key, put.value, 1});
     tombstone.mutable_salvaged_end()->set_epoch(epoch);
-    tombstone.mutable_salvaged_end()->set_sequence(sequence);
+    const bool is_awaited = awaited_hosts.contains(std::string(metadata::get_order_host(put.key)));
+    tombstone.mutable_salvaged_end()->set_sequence(is_awaited ? 0 : sequence);
     put.value = metadata::encode_value(tombstone);
   }
 }
@@ -305,8 +308,10 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
   auto send_transaction = [this, deadline, id = VolumeId(volume.record.id()),
                            revision = volume.revision, deletion = std::move(deletion)](
                               Transaction transaction, EmptyCallback done) {
-    if (const std::optional<Salvage>& salvage = deletion.salvage)
-      add_salvaged_end(salvage->opened_epoch, salvage->end_sequence, transaction);
+    if (const std::optional<Salvage>& salvage = deletion.salvage) {
+      add_salvaged_end(salvage->opened_epoch, salvage->end_sequence, salvage->awaited_hosts,
+                       transaction);
+    }
     transaction.puts.push_back({.key = metadata::kLastDeletionKey});
     transaction.puts.push_back(metadata::make_deletion_put(
         id, revision + 1, metadata::get_checked_version(deletion.last_volume.record, revision)));
@@ -425,8 +430,11 @@ void VolumeCommands::check_fence(const proto::NamedHostRequest& request, EmptyCa
 }
 
 void VolumeCommands::finish_salvage(const proto::VolumeRecord& record, EmptyCallback done) {
-  salvages_[VolumeId(record.id())] = {record.opened_epoch(), record.committed_sequence(),
-                                      context_.loop.get_time()};
+  const auto& awaited_hosts = record.missing_proof().awaited_hosts();
+  salvages_[VolumeId(record.id())] = {record.opened_epoch(),
+                                      record.committed_sequence(),
+                                      context_.loop.get_time(),
+                                      {awaited_hosts.begin(), awaited_hosts.end()}};
   done(proto::Empty());
 }
 

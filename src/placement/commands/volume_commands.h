@@ -46,7 +46,9 @@ class VolumeCommands {
                             ResultCallback<proto::VolumeSources> done);
   // Fails if a repeated recovery of the metadata may find a further attachment on the host.
   void check_fence(const proto::NamedHostRequest& request, EmptyCallback done);
-  // With a salvage, the operator has given up the members of `record` that do not answer.
+  // With a salvage, the operator has given up the members of `record` that do not answer. Its
+  // `committed_sequence` is the salvage's last write, and the members on its `awaited_hosts` may
+  // have earlier writes that the salvage lacks.
   void finish_salvage(const proto::VolumeRecord& record, EmptyCallback done);
 
  private:
@@ -54,6 +56,7 @@ class VolumeCommands {
     uint64_t opened_epoch = 0;
     uint64_t end_sequence = 0;
     Instant time;
+    std::set<std::string> awaited_hosts;
   };
   struct Deletion {
     CommandDeadline deadline;
