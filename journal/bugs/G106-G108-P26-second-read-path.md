@@ -12,3 +12,12 @@
   already listed as incoming. A trim now fails the running reads.
 - **Tests:** `SnapshotReadTest`, `MemberSnapshotReaderTest`, `TrimFailsARunningSnapshotRead`, and the mutations `merged_snapshot_needs_coverage`,
   `merged_snapshot_omits_later_writes`, `trim_cancels_snapshot_read` and `unchecked_spare_is_ignored`.
+
+## G213: without the timeout, a hung member kept a round from ending
+
+- **Found by** an independent model tester of reads and quorums.
+- **Symptom:** with one copy hung, and the other two damaged in different blocks of one read, a snapshot's read waited without end.
+- **Cause:** only the end of a round reported the damage, on which callers split the read, or reloaded the record. A round ends when no attempt is pending.
+- **Fix:** once a request has waited 250 ms and has no further member to ask, a damaged read of several blocks is split. Any other request reloads the record,
+  unless a member has answered in that time. A read of one block still waits, because the hung member may have its only intact copy.
+- **Tests:** `OnlyADamagedReadOfOneBlockWaitsForAHungMember`, `FindsANewMemberWhileTheKnownOneIsHung`.

@@ -284,6 +284,7 @@ void MemberSnapshotReader::hedge_late_requests() {
   const Instant now = loop_.get_time();
   const Duration delay = hedge_policy_.get_delay();
   bool is_any_pending = false;
+  std::vector<RequestId> damaged_ids;
   for (auto& [id, request] : requests_) {
     if (!request.has_attempt(Outcome::kPending)) continue;
     is_any_pending = true;
@@ -291,10 +292,18 @@ void MemberSnapshotReader::hedge_late_requests() {
     Source* const source = choose_source(request);
     if (source == nullptr) {
       request_slices(request);
+      if (now < request.start_time + HedgePolicy::kMaxWait) continue;
+      // A hung member never ends the round, so the steps of finish_round() cannot wait for it.
+      if (request.has_attempt(Outcome::kDamaged) && get_data_bytes(request.message) > kBlockBytes) {
+        damaged_ids.push_back(id);  // The caller repeats it block by block.
+      } else if (now >= last_answer_time_ + HedgePolicy::kMaxWait) {
+        schedule_reload();
+      }
     } else if (hedge_policy_.admit_hedge(get_cost_bytes(request.message), request.send_time, now)) {
       start_attempt(request, *source);
     }
   }
+  for (const RequestId id : damaged_ids) finish_without_member(id, IoError::kDamaged);
   if (is_any_pending) hedge_timer_.start(delay, [this] { hedge_late_requests(); });
 }
 

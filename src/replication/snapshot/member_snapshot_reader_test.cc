@@ -91,6 +91,40 @@ TEST_F(MemberSnapshotReaderTest, KeepsAWorkingMemberThatARolledBackRecordLacks) 
   EXPECT_TRUE(result.has_value());
 }
 
+TEST_F(MemberSnapshotReaderTest, OnlyADamagedReadOfOneBlockWaitsForAHungMember) {
+  for (int index = 0; index < 3; ++index) add_member(proto::ROLE_FULL);
+  reader.set_record(record);
+  server->add_handler(rpc::kReadSnapshot, [this](const auto& request, rpc::Responder responder) {
+    if (request.replica().replica_id() == 3) return responders.push_back(std::move(responder));
+    responder.fail(absl::DataLossError("checksum mismatch"));
+  });
+  std::map<uint64_t, IoError> errors;  // By block count.
+  for (const uint64_t block_count : {1, 2}) {
+    reader.read_blocks({BlockIndex(0), BlockIndex(block_count)},
+                       [&errors, block_count](IoError error, const BlockListing&, Bytes) {
+                         errors[block_count] = error;
+                       });
+  }
+  scheduler.run_for(1s);
+  EXPECT_EQ(errors, (std::map<uint64_t, IoError>{{2, IoError::kDamaged}}));
+}
+
+TEST_F(MemberSnapshotReaderTest, FindsANewMemberWhileTheKnownOneIsHung) {
+  add_member(proto::ROLE_FULL);
+  reader.set_record(record);
+  server->add_handler(rpc::kReadSnapshot, [this](const auto& request, rpc::Responder responder) {
+    if (request.replica().replica_id() == 1) return responders.push_back(std::move(responder));
+    responder.reply(encode_listing({.end_block = BlockIndex(1)}));
+  });
+  list_first_block();
+  scheduler.run_for(1s);
+  ASSERT_EQ(pending_loads.size(), 1);
+  add_member(proto::ROLE_FULL);
+  pending_loads[0](record);
+  scheduler.run_for(1s);
+  EXPECT_TRUE(result.has_value());
+}
+
 TEST_F(MemberSnapshotReaderTest, BoundsTheBytesThatAMemberHasNotAnswered) {
   add_member(proto::ROLE_FULL);
   reader.set_record(record);
