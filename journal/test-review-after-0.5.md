@@ -80,3 +80,35 @@ The witness checker now restates the proof's rule instead of calling the product
 Seed 37604 then showed a gap in the simulated operator, which ends a takeover's wait only where the design waits. Two hosts crashed just after a store had opened late,
 one before etcd had its new watermark and one before the shared memory had it, and a third host was lost. Neither reply is intact, so the takeover waits by design.
 `Host::is_boot_recorded()` now counts those two cases.
+
+## The changes after 34b04c42
+
+A model reviewer who had written none of them read each changed test, checker, mutation and script, and each new integration and QEMU test. No test was run.
+
+| Test | Verdict |
+|---|---|
+| `test_only_the_save_after_a_restart_of_the_hook_is_restored`, new | **A race.** If the follower writes the metadata after the watcher, a poll that is 60 ms late replaces the id again, and the save has no proof. Suspend the domain before `record_domain()`. |
+| `test_rate_is_not_shown_beside_a_silent_owner`, new | Had a narrow race of two 2 s timeouts. The page now hides the rate of an owner that is down. |
+| The simulated operator's `is_boot_recorded()` | **Weaker.** It matches `RestartEvidence`, but excuses a wait that `guarantees.md` rules out: a member "whose daemon only crashed does not count". It has no ceiling. Fix the wait, or list it as open with an expected failure. |
+| `MigrationNeedsADestinationThatReachesTheParent` | Lost its unprepared case with G211's fix. That case is now an expected failure. |
+| `IdleCoreMonitorTest` | Its figures follow P38. **No test shows any longer** that a bulk thread's waits are ignored, because that choice has moved to `VolumeLoops`. |
+| The watch's backoff (K11) | Required: only a member that delivers changes keeps the watch. Its assertion is void after 30 s, and the test now takes 28 s instead of 20. |
+| `test_discards_continue_after_a_burst_of_many_guests` | The test was wrong. At most five writes fit, the other 19 must wait, and every discard is still checked. |
+| `test_largest_reads_on_all_connections_use_bounded_memory` | It omits 64 MiB for each busy thread, and its bound is 64 MiB lower. Unbounded reads would need 2 GiB. |
+| `test_killed_incremental_that_fits_once_can_be_repeated`, `FlattenKeepsConcurrentWritesAndFreesTheParent`, those of G1, G99, G100, G103, G104, G150, G160, G161 and P35 | Stricter. |
+| `OneReservedSegmentSufficesForCleaning` | Required by G85: its premise holds only without recycling. The case with recycling has its own test. |
+| `NewMembersCountOnlyOnceThreeWitnessesKnowOfThem`, `test_duplicate_of_a_paused_host_is_refused`, `test_memory_snapshot_is_not_restored_after_its_instance_was_fenced` | Required by G100, by G19 and by the proof of a save. |
+| `CopyQueueingTest`, `ResumedGuestTest`, `ThreadPriorityTest`, the coalescing watch, the guest's boot on one CPU, the two edited mutations | As strict. `test_cores.py` is unchanged. |
+| `witness_checker.cc`, `convergence.cc` and the other checkers | The same rules. The restated proof equals `is_record_proven()`. The ceilings make a run stricter. |
+
+G198's test waits for a condition, and has no race. No promise of `guarantees.md` is worded more weakly. It now names an old exception, a second machine with the same address. An NBD migration from libvirt before 8.5, which 0.5.0 allowed, is refused.
+
+Earlier changes that made a test pass (T8):
+
+| Change | Verdict |
+|---|---|
+| `core_wait` beside eight processes instead of one (dd3dce4d) | The promise is 5% of 10 s, which one process did not always cause. That case (K14) has **no test**. |
+| An aborted Nova migration may be "failed" (cb71dbb6) | Slightly weaker: any failure after the abort passes. The checks of the instance and its volumes remain. |
+| Verifications of 30 volumes (72108d9c) | Required, and as strict. `VerificationCancelsTheEarlierOnesOfItsVolume` covers one volume. |
+| Shedding (a2a7d250) | Deleted with its mechanism. |
+| A fill's extra requests, 96 instead of 64 (c13b1af0); the queue's p99, 2 ms instead of 1 (22aedb7f) | **Looser, and still so.** They bound costs, not safety. The first is derived; the second has no derivation in the test. |
