@@ -19,6 +19,9 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [G189](G189-rollback-to-a-damaged-snapshot.md), rest | A block is lost between a rollback's two passes, or its host runs 0.5.0 | The volume stays `importing` |
 | [G103](G102-G103-rollback-or-flatten-without-space.md), rest | A guest grows during a flatten in an overcommitted cluster | The flatten fills the stores, and cannot be cancelled |
 | [G155](G154-G155-loss-of-one-of-two-zones.md), rest | The owner of a `spread` volume fails within 2 s of the other zone | The volume waits |
+| [G219](G219-crash-before-a-recorded-boot.md) | Two daemons crash just after a store has opened late, and a third host is down (in the simulator) | A takeover waits for that host |
+| [G151](G107-G151-G152-ancestors-need-etcd.md), rest | A clone migrates without a preparation to a host that cannot reach its parent | It succeeds, and inherited reads wait |
+| [G212](L59-deletion-destroys-unsalvaged-writes.md), rest | A recovery restores a deleted clone whose parent is gone | It is reported as incomplete, and its inherited reads wait |
 | [G156](G156-repair-beside-a-full-store.md), rest | A guest grows faster than a repair into its host's other store | Two complete copies remain |
 | [P37](../delay-window.md) | A volume's latency exceeds 20 ms for a second (shown in a model), as probably with 600 hosts on noisy machines | Its delay window closes, and a database falls seconds behind |
 | [K24](K24-hosts-that-start-together.md), rest | 600 or more hosts start at once | Fixed in a reproduction with 16 hosts, and unverified at that size |
@@ -239,7 +242,8 @@ These have no report of their own:
   [G186-removal-and-deletion-wait-for-each-other](G186-removal-and-deletion-wait-for-each-other.md), [G187-G188-salvage-of-a-clone](G187-G188-salvage-of-a-clone.md),
   [G189-rollback-to-a-damaged-snapshot](G189-rollback-to-a-damaged-snapshot.md), [G198-grpc-loses-its-certificates](G198-grpc-loses-its-certificates.md),
   [G199-two-lost-stores-block-a-fence](G199-two-lost-stores-block-a-fence.md),
-  [G201-delayed-release-closes-a-connection](G201-delayed-release-closes-a-connection.md), [G204-receive-of-another-size](G204-receive-of-another-size.md).
+  [G201-delayed-release-closes-a-connection](G201-delayed-release-closes-a-connection.md), [G204-receive-of-another-size](G204-receive-of-another-size.md),
+  [G219-crash-before-a-recorded-boot](G219-crash-before-a-recorded-boot.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

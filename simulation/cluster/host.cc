@@ -45,8 +45,9 @@ Host::Host(Environment& environment, VolumeMonitor& monitor, const Parameters& p
   acknowledged_watermarks_.resize(device_count);
   process_.add_crash_handler([this](CrashKind kind) {
     has_restarted_ = true;
-    may_lack_restart_evidence_ |= kind == CrashKind::kPowerLoss || !is_in_service() ||
-                                  parameters_.loses_metadata || !is_boot_recorded();
+    may_lack_restart_evidence_ |=
+        kind == CrashKind::kPowerLoss || !is_in_service() || parameters_.loses_metadata;
+    has_unrecorded_boot_ |= !may_lack_restart_evidence_ && !is_boot_recorded();
     stop_daemon();
     if (kind == CrashKind::kPowerLoss)
       std::ranges::fill(acknowledged_watermarks_, StoreWatermark());
