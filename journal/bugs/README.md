@@ -17,6 +17,7 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [G114, K10](G114-K10-upgrade-from-0.4.1.md) | An upgrade from 0.4.1: a volume is attached between the check and the switch, or a domain stops on a host that is not yet activated | The volume waits, or stays attached |
 | [G161](G160-G161-remaining-refusals-of-a-rollback.md), rest | A command of 0.5.0 flattens a clone, or a rollback's owner runs 0.5.0 | It can be refused although it fits |
 | [G189](G189-rollback-to-a-damaged-snapshot.md), rest | A block is lost between a rollback's two passes, or its host runs 0.5.0 | The volume stays `importing` |
+| [G207, G209](G189-rollback-to-a-damaged-snapshot.md), rests | The placement leader changes while a rollback verifies its snapshot; a distant ancestor is offline | A deletion of that snapshot succeeds, and the rollback fails; the rollback waits |
 | [G103](G102-G103-rollback-or-flatten-without-space.md), rest | A guest grows during a flatten in an overcommitted cluster | The flatten fills the stores, and cannot be cancelled |
 | [G155](G154-G155-loss-of-one-of-two-zones.md), rest | The owner of a `spread` volume fails within 2 s of the other zone | The volume waits |
 | [G219](G219-crash-before-a-recorded-boot.md) | Two daemons crash just after a store has opened late, and a third host is down (in the simulator) | A takeover waits for that host |
