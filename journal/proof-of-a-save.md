@@ -31,7 +31,24 @@ The tester's five scripts for memory snapshots now end in a refusal. The watcher
 - A save by this version is refused by a hook of 0.5.0.
 - One small file stays in a data directory for each volume that was saved on the host.
 
+## Faults that an independent tester found
+
+| Bug | Cause | Fix | Test in `test_libvirt_instances.py` |
+|---|---|---|---|
+| G215: a hung data device blocked `virsh save`, and the volume stayed attached | The hook wrote the local file before the release, without a timeout. | Another process writes it during the release. The hook then waits at most 5 s for that process. | `test_save_with_a_hung_data_device_...` |
+| L147: a memory snapshot of 0.5.0 was restored over writes after the upgrade | An image without an id matches the plain attachment id, which a release without proof left as the last writer. | `record` marks an instance that had no id. If its final XML has one, a release without proof records a fixed id that no image has. | `test_memory_snapshot_from_before_an_upgrade_...` |
+| L146 (b): a short stall across a snapshot, a write and a suspend hid the snapshot | Only an unpaused domain got a new id after a late poll. | A paused one gets it once its status has been constant for 2.5 s. | `test_memory_snapshot_during_a_stall_before_a_suspend_...` |
+
+Rejected by reasoning, because each would refuse valid saves: for L147, recording the fixed id in `record`, which may run during a save whose image has no id;
+for L146 (b), a new id without the delay, which races with a save that directly follows a suspend. That race remains for a save that begins just as the delay ends.
+
 ## What remains
 
 libvirt has no counter of snapshots, so the watcher samples. It misses one if a single stall of under 5 s spans the whole snapshot, a write and the start of a save.
 The snapshot's image is then as acceptable as the save's.
+The same holds if the stall ends in a pause that a save follows within 2.5 s.
+
+L146 (a) is open, with an expected-failure test: a gap of under 5 s is ignored after the watcher's own `virsh metadata`, so a second snapshot in a stall at that point shares the id of a later save.
+Counting that gap would replace the id again after each slow `virsh`, perhaps without end. The untried fix is to keep polling while another process writes the metadata.
+
+L147 remains if the upgraded instance does not stop on its host: after a forced detach, a failure of the host, or a migration whose destination never writes.

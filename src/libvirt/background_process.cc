@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <array>
+
 #include "base/status_macros.h"
 #include "os/files.h"
 #include "os/system_error.h"
@@ -20,6 +22,15 @@ absl::Status start_background_process(const std::function<void()>& function) {
   }
   function();
   _exit(0);
+}
+
+absl::StatusOr<FileDescriptor> start_awaitable_process(const std::function<void()>& function) {
+  std::array<int, 2> descriptors{};
+  if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return make_errno_status("pipe2");
+  FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  REMORA_RETURN_IF_ERROR(start_background_process(function));
+  return read_end;
 }
 
 }  // namespace remora::libvirt

@@ -1,6 +1,7 @@
 #include "libvirt/libvirt_hook.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -36,6 +37,10 @@ using enum LibvirtLinks::IncomingMark;
 constexpr Duration kTakeoverTimeout = 10s;
 // Lets the follower's `virsh metadata` reach libvirtd before `virsh start` returns.
 constexpr Duration kFollowerStartDelay = 150ms;
+// How long the hook waits for a data device to store the proof of a save, after the release.
+constexpr int kLocalProofTimeoutMs = 5000;
+// Recorded instead of a save's id, so that no image without an id matches the last writer.
+constexpr uint64_t kUnprovenSaveId = ~uint64_t{0};
 
 absl::Status check_saved_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
                                 const LibvirtLinks& links, Duration start_timeout) {
@@ -167,6 +172,8 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
   links.remove_restore_mark();
   links.wait_for_hot_plug();
   const bool is_saved = links.take_save_proof(domain.memory_snapshot_id);
+  // If the final XML has an id, an image without one is not the instance's last state.
+  const bool may_have_old_image = links.remove_upgrade_mark() && domain.memory_snapshot_id != 0;
   const std::set<std::string> volumes = links.list_claimed_volumes();
   if (volumes.empty()) return absl::OkStatus();
   const auto host = load_host_name(cluster_directory);
@@ -175,16 +182,27 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
     return host.status();
   }
   GuestExit guest_exit(cluster_directory, *host, domain.uuid);
-  if (is_saved) {
-    guest_exit.set_saved_snapshot_id(domain.memory_snapshot_id);
-    for (const std::string& volume : volumes) {
-      const uint64_t writer_id =
-          metadata::get_writer_id(links.get_attachment_id(volume), domain.memory_snapshot_id);
-      // A failed device must not prevent the release, which records the proof too.
-      write_local_save_proof(cluster_directory, volume, writer_id).IgnoreError();
-    }
+  if (!is_saved) {
+    if (may_have_old_image) guest_exit.set_saved_snapshot_id(kUnprovenSaveId);
+    return release_claimed_volumes(std::move(guest_exit), links, volumes);
   }
-  return release_claimed_volumes(std::move(guest_exit), links, volumes);
+  guest_exit.set_saved_snapshot_id(domain.memory_snapshot_id);
+  AttachmentIds writer_ids;
+  for (const std::string& volume : volumes) {
+    writer_ids[volume] =
+        metadata::get_writer_id(links.get_attachment_id(volume), domain.memory_snapshot_id);
+  }
+  // A failed or hung device must not prevent the release, which records the proof too.
+  const auto proof_writer = start_awaitable_process([&] {
+    for (const auto& [volume, writer_id] : writer_ids)
+      write_local_save_proof(cluster_directory, volume, writer_id).IgnoreError();
+  });
+  absl::Status status = release_claimed_volumes(std::move(guest_exit), links, volumes);
+  if (proof_writer.ok()) {
+    pollfd exit_event{.fd = proof_writer->get(), .events = POLLIN, .revents = 0};
+    poll(&exit_event, 1, kLocalProofTimeoutMs);
+  }
+  return status;
 }
 
 // One for each background process, so that none waits for a virsh command of another. A proxy's
@@ -219,6 +237,7 @@ absl::Status start_background_processes(const fs::path& cluster_directory,
   proxies.watcher.reset();
   const std::string status_path = get_status_path(arguments.pid_directory, domain.name);
   REMORA_ASSIGN_OR_RETURN(const bool has_new_id, assign_memory_snapshot_id(links, status_path));
+  if (has_new_id && arguments.operation == "record") REMORA_RETURN_IF_ERROR(links.mark_upgrade());
   REMORA_RETURN_IF_ERROR(start_background_process([&] {
     follow_domain_start({cluster_directory, host, domain, links, qemu.process, *proxies.follower})
         .IgnoreError();

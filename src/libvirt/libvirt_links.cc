@@ -266,6 +266,16 @@ bool LibvirtLinks::take_save_proof(uint64_t snapshot_id) const {
   return has_proof;
 }
 
+absl::Status LibvirtLinks::mark_upgrade() const {
+  return replace_file(get_upgrade_mark_path(), "", 0600);
+}
+
+bool LibvirtLinks::remove_upgrade_mark() const { return fs::remove(get_upgrade_mark_path()); }
+
+fs::path LibvirtLinks::get_upgrade_mark_path() const {
+  return directory_ / (".upgraded-" + domain_uuid_);
+}
+
 fs::path LibvirtLinks::get_snapshot_id_path() const {
   return directory_ / (".snapshot-" + domain_uuid_);
 }

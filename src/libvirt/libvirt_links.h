@@ -8,6 +8,7 @@
 //   DIRECTORY/VOLUME/previous    the attachment's LibvirtDomain::previous_writer_ids entry
 //   DIRECTORY/.snapshot-UUID     the domain's memory_snapshot_id
 //   DIRECTORY/.saved-UUID        locked by the snapshot watcher, which leaves a save's id in it
+//   DIRECTORY/.upgraded-UUID     the domain has run without a memory_snapshot_id
 //   DIRECTORY/.incoming-UUID     the domain is arriving by migration
 //   DIRECTORY/.restore-UUID      the volumes' writers that the domain's `restore` has accepted
 //   DIRECTORY/.hot-plug-UUID     locked while the running domain gains or loses a volume
@@ -97,6 +98,9 @@ class LibvirtLinks {
   // For `release`. Returns whether the instance has ended in a save whose metadata has
   // `snapshot_id`, which may wait for the watcher's exit. Also removes the domain's id.
   bool take_save_proof(uint64_t snapshot_id) const;
+  // For an instance that has run without an id. The removal returns whether the mark existed.
+  absl::Status mark_upgrade() const;
+  bool remove_upgrade_mark() const;
 
   enum class IncomingMark : uint8_t { kAbsent, kWithSource, kWithoutSource };
   absl::Status mark_incoming(IncomingMark mark) const;
@@ -117,6 +121,7 @@ class LibvirtLinks {
   std::filesystem::path get_hot_plug_path() const;
   std::filesystem::path get_snapshot_id_path() const;
   std::filesystem::path get_save_proof_path() const;
+  std::filesystem::path get_upgrade_mark_path() const;
   std::filesystem::path get_release_path(const std::string& volume) const;
   absl::Status create_claim(const std::string& volume) const;
 

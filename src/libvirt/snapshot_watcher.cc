@@ -22,6 +22,9 @@ constexpr Duration kMaxPollGap = 3 * kPollInterval;
 // After a longer gap, the id changes whatever libvirt's state is, even if that prevents the restore
 // of a save that has begun.
 constexpr Duration kMaxPollGapBeforeSave = 5s;
+// After a short gap, a paused domain gets its new id only once its status has been constant for
+// this long. A save often follows a suspend at once, and would have the old id.
+constexpr Duration kPausedIdDelay = 2500ms;
 
 // libvirt replaces the file at each change.
 auto get_file_version(const fs::path& path) {
@@ -45,12 +48,14 @@ absl::StatusOr<uint64_t> watch_snapshots(const StartedDomain& started, const fs:
   Duration max_gap = kMaxPollGap;
   bool has_missed_change = false;
   bool needs_metadata = false;
+  Clock::time_point replacement_time = Clock::time_point::max();
   uint64_t saved_id = 0;
   for (bool has_exited = false; !has_exited;) {
     has_exited = started.qemu.wait_for_exit(kPollInterval);
     const Clock::time_point previous_poll_time = std::exchange(poll_time, Clock::now());
     const auto previous_version = std::exchange(version, get_file_version(status_path));
-    if (version == previous_version) continue;
+    const bool is_unchanged = version == previous_version;
+    if (is_unchanged && poll_time < replacement_time) continue;
     const auto status = started.virsh.get_domain_status(started.domain.name);
     const Duration gap = Clock::now() - previous_poll_time;
     if (!status.ok())
@@ -58,19 +63,23 @@ absl::StatusOr<uint64_t> watch_snapshots(const StartedDomain& started, const fs:
     // Each snapshot pauses the domain, which writes again only after it is unpaused.
     has_missed_change |= gap > std::exchange(max_gap, kMaxPollGap);
     if (status->outgoing.phase == OutgoingPhase::kNeverPaused) has_missed_change = false;
+    const bool is_idle = status->job == DomainJob::kNone;
     if (status->job == DomainJob::kSnapshot ||
-        (has_missed_change && (status->is_unpaused || gap > kMaxPollGapBeforeSave))) {
+        (has_missed_change &&
+         (status->is_unpaused || (is_idle && is_unchanged) || gap > kMaxPollGapBeforeSave))) {
       if (started.qemu.wait_for_exit(0s)) return 0;  // The id may be the next instance's.
       REMORA_RETURN_IF_ERROR(replace_snapshot_id(started.links));
       has_missed_change = false;
       needs_metadata = true;
     }
+    replacement_time =
+        has_missed_change && is_idle ? poll_time + kPausedIdDelay : Clock::time_point::max();
     if (status->job == DomainJob::kSave) {
       saved_id = started.links.get_memory_snapshot_id();
     } else if (!started.qemu.wait_for_exit(0s)) {
       saved_id = 0;
     }
-    if (!needs_metadata || status->job != DomainJob::kNone) continue;
+    if (!needs_metadata || !is_idle) continue;
     REMORA_RETURN_IF_ERROR(retry_until_exit(started.qemu, [&] { return write_metadata(started); }));
     needs_metadata = false;
     // That has changed the file too, which must cause a read but not count as a short gap.

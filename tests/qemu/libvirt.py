@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import shutil
+import signal
 import stat
 import subprocess
 import uuid
@@ -16,7 +17,7 @@ from tests.qemu.machine import KERNEL_COMMAND_LINE, get_memory_size_kib, is_kvm_
 from tests.qemu.protocols import GuestShell
 from tests.support.cluster import BUILD_DIRECTORY, CommandError, Json
 from tests.support.deployment import Deployment
-from tests.support.hook_processes import kill_hook_processes
+from tests.support.hook_processes import kill_hook_processes, list_hook_processes
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 DOMAIN_NAME = "vm"
@@ -138,6 +139,19 @@ class LibvirtHost(GuestShell):
 
     def kill_hook_processes(self) -> None:
         kill_hook_processes(self._directory / "state")
+
+    @contextmanager
+    def pause_hook_processes(self) -> Iterator[None]:
+        def send_signal(signal_number: int) -> None:
+            for process_id in list_hook_processes(self._directory / "state"):
+                with suppress(ProcessLookupError):
+                    os.kill(process_id, signal_number)
+
+        send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            send_signal(signal.SIGCONT)
 
     def record_domain(self) -> None:
         """Runs the hook as remora-activate does."""

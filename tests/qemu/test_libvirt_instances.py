@@ -1,9 +1,12 @@
 """Two instances of one domain, under real libvirt daemons."""
 
+import os
 import re
 import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
@@ -15,6 +18,7 @@ from tests.qemu.test_libvirt import LIVE_OPTIONS
 from tests.qemu.test_libvirt_incoming import install_earlier_hook
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import connect_nbd
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
@@ -253,12 +257,83 @@ def test_only_the_save_after_a_restart_of_the_hook_is_restored(site):
     host.kill_hook_processes()
     create_memory_snapshot(host, "/run/state")
     write_block(host, "vdb", "later")
+    host.run_domain_command("suspend")  # While it runs, a late poll replaces the id again.
     host.record_domain()
     wait_for_new_memory_snapshot_id(host, previous_ids)
     host.run_domain_command("save", "/run/saved")
     with pytest.raises(CommandError, match="older than volume vd"):
         host.run_virsh("restore", "/run/state")
     host.run_virsh("restore", "/run/saved")
+
+
+def test_memory_snapshot_during_a_stall_before_a_suspend_is_not_restored(site):
+    host = site.source
+    previous_ids = list_memory_snapshot_ids(host)
+    with host.pause_hook_processes():
+        time.sleep(0.1)  # The stall must exceed the watcher's kMaxPollGap.
+        create_memory_snapshot(host, "/run/state")
+        write_block(host, "vdb", "later")
+        host.run_domain_command("suspend")
+    wait_for_new_memory_snapshot_id(host, previous_ids)
+    host.run_domain_command("save", "/run/saved")
+    with pytest.raises(CommandError, match="older than volume vd"):
+        host.run_virsh("restore", "/run/state")
+
+
+def test_memory_snapshot_during_a_stall_in_the_metadata_write_is_not_restored(site):
+    host = site.source
+    previous_ids = list_memory_snapshot_ids(host)
+    command = [*host.make_command_prefix(), "pgrep", "--exact", "flock"]
+    with ExitStack() as stack:
+        with host.block_background_process():
+            create_memory_snapshot(host, "/run/first")
+            wait_until(lambda: subprocess.run(command, stdout=subprocess.DEVNULL).returncode == 0,
+                       description="the hook's virsh command to block")
+            stack.enter_context(host.pause_hook_processes())
+        wait_until(lambda: list_memory_snapshot_ids(host) != previous_ids, description="a new id")
+        create_memory_snapshot(host, "/run/state")
+    write_block(host, "vdb", "later")
+    host.run_domain_command("save", "/run/saved")
+    with expect_bug("L146", pytest.fail.Exception, is_deterministic=False):
+        with pytest.raises(CommandError, match="older than volume vd"):
+            host.run_virsh("restore", "/run/state")
+
+
+@pytest.mark.skipif(not os.path.exists("/dev/loop-control"), reason="requires a loop device")
+def test_save_with_a_hung_data_device_releases_its_volumes_and_is_restored(site):
+    """The frozen file system covers the data directory only in the hook's mount namespace."""
+    host = site.source
+    image = site.deployment.directory / "frozen.ext4"
+    data_directory = site.deployment.directory / "host0/data"
+    prefix = host.make_command_prefix()
+    write_block(host, "vdb", "saved")
+    subprocess.run(["mkfs.ext4", "-qF", image, "8M"], check=True, capture_output=True)
+    subprocess.run([*prefix, "mount", "-o", "loop", image, data_directory], check=True)
+    subprocess.run([*prefix, "fsfreeze", "--freeze", data_directory], check=True)
+    try:
+        host.run_domain_command("save", "/run/state")
+        wait_until(lambda: site.get_hosts() == {(None, None)}, description="the release")
+        host.run_virsh("restore", "/run/state")
+    finally:
+        subprocess.run([*prefix, "fsfreeze", "--unfreeze", data_directory], check=True)
+
+
+def test_memory_snapshot_from_before_an_upgrade_is_not_restored(site):
+    """The hook of version 0.5.0 gives neither the instance nor its images an id."""
+    host = site.source
+    host.kill_hook_processes()
+    create_memory_snapshot(host, "/run/state")
+    (id_path,) = (host.root_directory / "run/remora-libvirt").glob(".snapshot-*")
+    id_path.unlink()
+    host.record_domain()
+    write_block(host, "vdb", "later")
+    host.run_domain_command("destroy")
+    site.wait_for_release(host)
+    xml, id_count = re.subn(r" memory_snapshot_id=.\w+.", "",
+                            host.run_virsh("save-image-dumpxml", "/run/state"))
+    assert id_count > 0
+    with pytest.raises(CommandError, match="older than volume vd"):
+        host.run_virsh("restore", "/run/state", "--xml", "/dev/stdin", stdin=xml)
 
 
 def test_save_after_a_takeover_is_restored_on_another_host(site):
