@@ -11,7 +11,8 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [N47](N47-revoked-server-certificate.md) | A client's directory lacks the revocation of a server's certificate | That server can give the client false answers, but executes no command |
 | [G1](G1-refused-record.md), rest; [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md) | A cluster is above 80%, a guest grows faster than copies move, or another writer keeps a thin store's file system full | Growing volumes wait for space that the cluster has elsewhere. On such a file system, sometimes discards do too |
 | [G85](G85-full-thin-store-stops-cleaning.md), rest | A thin store that does not recycle starts on a full file system without a reserved segment | Writes wait until space is freed |
-| [L103](L103-memory-snapshot-restored.md), rest | The hook's background process stalls around a memory snapshot and a save | `virsh restore` accepts the snapshot's image after later writes |
+| [L146](../proof-of-a-save.md), the rest of [L103](L103-memory-snapshot-restored.md) | The hook's background process stalls across a memory snapshot, during its own write of the domain's metadata or within 2.5 s of a save | `virsh restore` accepts the snapshot's image after later writes |
+| [L147](../proof-of-a-save.md), rest | An instance with a memory snapshot of 0.5.0 is upgraded, and then detached by force, loses its host, or migrates and never writes | The same |
 | [L127](L125-L128-restore-without-proof.md), rest | A client opens a stopped domain's leftover socket without `volume attach` | The restore misses its writes |
 | [L13](L13-connection-keeper.md), rest | The daemon and the keeper both end during a vhost-user migration | The guest can run with stale memory |
 | [G114, K10](G114-K10-upgrade-from-0.4.1.md) | An upgrade from 0.4.1: a volume is attached between the check and the switch, or a domain stops on a host that is not yet activated | The volume waits, or stays attached |
