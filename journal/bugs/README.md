@@ -8,6 +8,8 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 
 | Id | Trigger | Effect |
 |---|---|---|
+| [L149, L150](L149-L150-deletion-after-a-salvage.md) | A detached volume is deleted by force after an incomplete salvage, and its hosts have returned or the leader has changed | The writes that the salvage lacks are destroyed |
+| [G220, G224, G225, W195, W198, P62](G220-G225-finds-in-the-last-fixes.md) | Various | A valid save is refused; `volume verify` does not end; smaller wrong answers and delays |
 | [N47](N47-revoked-server-certificate.md) | A client's directory lacks the revocation of a server's certificate | That server can give the client false answers, but executes no command |
 | [G1](G1-refused-record.md), rest; [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md) | A cluster is above 80%, a guest grows faster than copies move, or another writer keeps a thin store's file system full | Growing volumes wait for space that the cluster has elsewhere. On such a file system, sometimes discards do too |
 | [G85](G85-full-thin-store-stops-cleaning.md), rest | A thin store that does not recycle starts on a full file system without a reserved segment | Writes wait until space is freed |
@@ -103,7 +105,7 @@ These have no report of their own:
   [L105-start-adopts-a-connected-client](L105-start-adopts-a-connected-client.md), [L106-abort-of-an-unrecorded-migration](L106-abort-of-an-unrecorded-migration.md),
   [L107-L108-superseded-receive](L107-L108-superseded-receive.md),
   [L119-recovery-restores-a-failed-clone-without-its-parent](L119-recovery-restores-a-failed-clone-without-its-parent.md),
-  [L125-L128-restore-without-proof](L125-L128-restore-without-proof.md).
+  [L125-L128-restore-without-proof](L125-L128-restore-without-proof.md), [L149-L150-deletion-after-a-salvage](L149-L150-deletion-after-a-salvage.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -245,7 +247,7 @@ These have no report of their own:
   [G189-rollback-to-a-damaged-snapshot](G189-rollback-to-a-damaged-snapshot.md), [G198-grpc-loses-its-certificates](G198-grpc-loses-its-certificates.md),
   [G199-two-lost-stores-block-a-fence](G199-two-lost-stores-block-a-fence.md),
   [G201-delayed-release-closes-a-connection](G201-delayed-release-closes-a-connection.md), [G204-receive-of-another-size](G204-receive-of-another-size.md),
-  [G219-crash-before-a-recorded-boot](G219-crash-before-a-recorded-boot.md).
+  [G219-crash-before-a-recorded-boot](G219-crash-before-a-recorded-boot.md), [G220-G225-finds-in-the-last-fixes](G220-G225-finds-in-the-last-fixes.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
