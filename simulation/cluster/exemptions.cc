@@ -9,7 +9,7 @@ constexpr uint64_t kToleratedCount = 5;
 
 // The seeds of kCeilingSeedCount in which each may apply: at least three times the measured number.
 uint64_t get_ceiling(std::string_view name) {
-  static const std::map<std::string_view, uint64_t> ceilings{
+  static const std::map<std::string_view, uint64_t> kCeilings{
       {"deleted volume rebuilt", 60},
       {"deleted volume's request pending", 20},
       {"destroyed member counted", 30},
@@ -20,11 +20,11 @@ uint64_t get_ceiling(std::string_view name) {
       {"unconfirmed clone omitted", 170},
       {"unnoticed rollback", 90},
       {"unproven with a fenced attachment", 20},
-      {"wait ended after an unrecorded boot", 100},
+      {"wait ended after an unrecorded boot", 20},
       {"write repeated after the loss of a member", 20},
   };
-  const auto entry = ceilings.find(name);
-  return entry == ceilings.end() ? 0 : entry->second;
+  const auto entry = kCeilings.find(name);
+  return entry == kCeilings.end() ? 0 : entry->second;
 }
 
 }  // namespace
