@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+from contextlib import suppress
 
 import pytest
 
@@ -58,12 +59,15 @@ def test_host_without_etcd_is_reported_and_does_not_restart_under_its_guest(clus
 
 def test_status_names_a_volume_whose_request_does_not_complete(cluster):
     guest = create_filled_guest(cluster, MIB)
+    guest.write(BLOCK_BYTES)  # Tells the members that the earlier writes are committed.
     guest.volume.wait_until_converged()
-    for host in guest.volume.get_hosts_without_copy():  # A spare that has the block serves it.
-        wait_until(lambda: cluster.run("status") and cluster.get_host(host)["live_bytes"] == 0)
     remote_hosts = guest.volume.get_remote_hosts()
+    spare_hosts = guest.volume.get_hosts_without_copy()
     cluster.kill(*remote_hosts)
     guest.write(BLOCK_BYTES)
+    for host in spare_hosts:  # A spare has the block if a copy was slow during its write.
+        with suppress(AssertionError):
+            corrupt_block(guest, host, 0)
     corrupt_block(guest, "host0", 0)
     cookie = guest.handle.aio_pread(bytearray(BLOCK_BYTES), 0)
     wait_until(lambda: cluster.run_as_text("status"), lambda text: "request to volume db" in text)
