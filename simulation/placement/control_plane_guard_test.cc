@@ -97,6 +97,15 @@ TEST_F(ControlPlaneGuardTest, FailureOfAnotherEtcdMemberMakesAGrantUnsafe) {
   EXPECT_THAT(get_status().DebugString(), testing::HasSubstr("do not reboot it: online etcd"));
 }
 
+TEST_F(ControlPlaneGuardTest, FailureOfTheStandbyEndsTheLabelOfTheLeadersHost) {
+  ASSERT_EQ(request_grant("host3"), "granted");
+  EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host3"));
+  instances.at("placement1").process.pause();
+  EXPECT_THAT(list_safe_hosts(), testing::IsEmpty());
+  instances.at("placement1").process.resume();
+  EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host3"));
+}
+
 TEST_F(ControlPlaneGuardTest, DrainedHostWithAServiceIsSafeToRebootOnlyWithAGrant) {
   for (const char* host : {"host0", "host1", "host4", "host5"}) drain_host(host);
   EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host5"));

@@ -49,6 +49,15 @@ void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& req
           finish();
         }));
   };
+  run_in_parallel(
+      liveness->etcd_members, probe_member, [=, this, done = std::move(done)]() mutable {
+        probe_instances(liveness,
+                        [liveness, done = std::move(done)]() mutable { done(*liveness); });
+      });
+}
+
+void ControlPlaneGuard::probe_instances(const std::shared_ptr<Liveness>& liveness,
+                                        Callback<void()> done) {
   const auto probe_placement = [this](auto& entry, const auto& finish) {
     probe_instance(entry.first, [&entry, finish](const absl::Status& status) {
       if (rpc::is_call_failure(status)) {
@@ -59,14 +68,11 @@ void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& req
       finish();
     });
   };
-  run_in_parallel(liveness->etcd_members, probe_member,
-                  [=, this, done = std::move(done)]() mutable {
-                    run_in_parallel(liveness->placement_instances, probe_placement,
-                                    [this, liveness, done = std::move(done)]() mutable {
-                                      if (liveness->placement_instances.contains(own_endpoint_))
-                                        probed_instances_ = liveness->placement_instances;
-                                      done(*liveness);
-                                    });
+  run_in_parallel(liveness->placement_instances, probe_placement,
+                  [this, liveness, done = std::move(done)]() mutable {
+                    if (liveness->placement_instances.contains(own_endpoint_))
+                      probed_instances_ = liveness->placement_instances;
+                    done();
                   });
 }
 
@@ -106,6 +112,13 @@ std::string ControlPlaneGuard::describe_risk(const std::string& host,
       describe_deficit("etcd members", liveness.etcd_members, liveness.etcd_members.size() / 2 + 1);
   if (risk.empty()) risk = describe_deficit("placement instances", liveness.placement_instances, 1);
   return risk.empty() ? liveness.alias_error : risk;
+}
+
+void ControlPlaneGuard::refresh_instances(Callback<void()> done) {
+  if (!context_.hosts.get_host(find_host(own_endpoint_)).has_grant()) return done();
+  const auto liveness = std::make_shared<Liveness>();
+  for (const auto& [endpoint, failure] : probed_instances_) liveness->placement_instances[endpoint];
+  probe_instances(liveness, std::move(done));
 }
 
 void ControlPlaneGuard::list_failed_etcd_members(

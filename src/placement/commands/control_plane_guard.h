@@ -40,6 +40,8 @@ class ControlPlaneGuard {
   // grant may have skipped the probes, or precede a failure.
   std::map<std::string, std::string> list_grant_risks(
       const std::vector<std::string>& failed_etcd_members) const;
+  // Probes the known placement instances again, if the host of this one has a grant.
+  void refresh_instances(Callback<void()> done);
   // Returns the endpoints of the etcd members that accept no write, and whose hosts have no grant.
   // See EtcdProbe::check_etcd().
   void list_failed_etcd_members(bool allows_cached,
@@ -51,6 +53,7 @@ class ControlPlaneGuard {
   // Returns why a mistyped alias may hide that one of the endpoints is on `host`, or an empty
   // string.
   std::string find_alias_error(const std::string& host, const Liveness& liveness) const;
+  void probe_instances(const std::shared_ptr<Liveness>& liveness, Callback<void()> done);
   void probe_instance(const std::string& endpoint, StatusCallback done);
 
   Context context_;

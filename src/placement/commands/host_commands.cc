@@ -306,8 +306,10 @@ void HostCommands::get_cluster_status(const proto::ClusterStatusRequest& request
   etcd_probe_.check_etcd(!awaits_reports, [=, this, await_reports = std::move(await_reports)](
                                               const absl::Status& etcd_status) mutable {
     if (!etcd_status.ok()) return await_reports(etcd_status, {});
-    control_plane_.list_failed_etcd_members(!awaits_reports,
-                                            std::bind_front(std::move(await_reports), etcd_status));
+    control_plane_.refresh_instances([=, this, await_reports = std::move(await_reports)]() mutable {
+      control_plane_.list_failed_etcd_members(
+          !awaits_reports, std::bind_front(std::move(await_reports), etcd_status));
+    });
   });
 }
 

@@ -119,8 +119,11 @@ class Verification : public std::enable_shared_from_this<Verification> {
       *request.mutable_known_versions() =
           encode_intervals(SequenceSet(Sequence(1), cursor.view->previous_sequence + 1));
     }
+    // The channel serves all stores of the host, so other replies say nothing about this one.
+    auto method = rpc::kFill;
+    method.is_throttled = false;
     context_.monitor.call_host(
-        member.host(), rpc::kFill, request, kSliceTimeout,
+        member.host(), method, request, kSliceTimeout,
         [this, &cursor, &member, is_retry, done = std::move(done)](auto response) mutable {
           // An idle connection to a host that lost power fails only when it is used.
           if (absl::IsFailedPrecondition(response.status()) && !is_retry) {
