@@ -92,6 +92,16 @@ TEST_P(RecordedDeletionTest, ReturningMembersKeepWritesThatASalvageHasMissed) {
     cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
 }
 
+TEST_P(RecordedDeletionTest, AnsweringMemberWithALaterWriteBlocksTheDeletionAfterASalvage) {
+  Operator& client = simulation->get_operator();
+  client.finish_salvage(*volume, Sequence(volume->record.last_end()) - 2);
+  ASSERT_TRUE(simulation->run_for(1s));
+  client.force_deletion(*volume);
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 60s));
+  if (read_volume_key().revision == 0)
+    cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+}
+
 TEST_P(RecordedDeletionTest, UnreadMembersKeepWritesBelowTheEndOfAnIncompleteSalvage) {
   const ptrdiff_t kept_count =
       delete_salvaged_volume(/*missed_write_count=*/0, {owner, first_peer});

@@ -284,18 +284,29 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
         });
     check_for_lost_snapshots(context_, *current, deletion.is_forced, delete_if_unserved);
     const auto salvage = salvages_.find(VolumeId(record.id()));
-    if (!deletion.is_forced || salvage == salvages_.end() ||
-        salvage->second.opened_epoch != record.opened_epoch())
+    if (!deletion.is_forced || salvage == salvages_.end())
       return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
-    // The silent hosts may have returned to the owner only.
-    find_write_above(context_, record, salvage->second.end_sequence,
-                     [this, record, attempt, last = salvage->second,
-                      done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
-                       if (!has_later_commit) attempt->salvage = last;
-                       check_unserved(context_, record,
-                                      has_later_commit ? std::nullopt : std::optional(last.time),
-                                      std::move(done));
-                     });
+    // The silent hosts may have returned to the owner only, or to a deputy in a later epoch.
+    find_write_above(
+        context_, record, salvage->second.end_sequence,
+        [this, record, attempt, last = salvage->second,
+         done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
+          if (!has_later_commit) {
+            attempt->salvage = last;
+            if (last.opened_epoch != record.opened_epoch())
+              return check_unserved(context_, record, std::nullopt, std::move(done));
+            return check_unserved(context_, record, last.time, std::move(done));
+          }
+          check_unserved(
+              context_, record, std::nullopt,
+              [name = record.name(), done = std::move(done)](absl::Status status) mutable {
+                status.Update(absl::FailedPreconditionError(
+                    fmt::format("a member of volume '{}' has writes that its salvage lacks; repeat "
+                                "the salvage, or delete it without --force",
+                                name)));
+                done(status);
+              });
+        });
   });
 }
 
