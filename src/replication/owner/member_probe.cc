@@ -62,7 +62,17 @@ bool MemberProbe::is_usable(const absl::Status& store_status) const {
           !rpc::is_call_failure(store_status));
 }
 
+std::set<std::string_view> MemberProbe::list_silent_hosts() const {
+  std::set<std::string_view> silent_hosts;
+  for (const proto::Member& member : record_.members()) {
+    if (!has_reached(member.host())) silent_hosts.insert(member.host());
+  }
+  return silent_hosts;
+}
+
 bool MemberProbe::is_goal_met() const {
+  // A recovery can leave fewer members than a quorum, and no owner reaches more than all.
+  if (list_silent_hosts().empty()) return true;
   std::set<std::string_view> witness_hosts;
   bool has_full_member = false;
   for (const proto::Member& member : record_.members()) {
@@ -81,14 +91,10 @@ bool MemberProbe::is_goal_met() const {
 }
 
 absl::Status MemberProbe::make_timeout_error() const {
-  std::set<std::string_view> silent_hosts;
-  for (const proto::Member& member : record_.members()) {
-    if (!has_reached(member.host())) silent_hosts.insert(member.host());
-  }
   return make_typed_error(
       absl::StatusCode::kFailedPrecondition, kMembersUnreachable,
       fmt::format("host {} cannot serve volume {}, because it cannot reach the members on {}",
-                  host_.host_name, record_.name(), fmt::join(silent_hosts, ", ")));
+                  host_.host_name, record_.name(), fmt::join(list_silent_hosts(), ", ")));
 }
 
 void MemberProbe::finish_probe(const absl::Status& status) {

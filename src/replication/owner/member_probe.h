@@ -17,7 +17,7 @@ class MemberProbe {
  public:
   static constexpr Duration kTimeout = 2s;
 
-  // Each also needs a full member.
+  // Each also needs a full member. Reaching all members meets every goal.
   enum class Goal : uint8_t {
     kCommit,                 // Members on three hosts.
     kCommitWithLocalMember,  // The same, with one that the record will list on this host.
@@ -34,6 +34,7 @@ class MemberProbe {
   void call_member(int index);
   bool is_usable(const absl::Status& store_status) const;
   bool has_reached(const std::string& host) const { return reached_hosts_.contains(host); }
+  std::set<std::string_view> list_silent_hosts() const;
   bool is_goal_met() const;
   absl::Status make_timeout_error() const;
   void finish_probe(const absl::Status& status);
