@@ -94,7 +94,8 @@ def run_unit_test(directory: Path, program: str, test_name: str,
                   job_count: int) -> tuple[str, str] | None:
     """Returns `test_name` and a description of its failure, or None if it passes."""
     build_target(directory, program, job_count)
-    command = [f"build/release/{program}", f"--gtest_filter=*Test.{test_name}"]
+    test_filter = f"*Test.{test_name}:*Test.{test_name}/*"  # The second matches parameters.
+    command = [f"build/release/{program}", f"--gtest_filter={test_filter}"]
     result = subprocess.run(command, cwd=directory, capture_output=True)
     return (f"`{test_name}`", f"exit status {result.returncode}") if result.returncode else None
 
