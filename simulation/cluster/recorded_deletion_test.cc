@@ -55,20 +55,28 @@ class RecordedDeletionTest : public IdleClusterFixture {
       cluster->environment.report_violation("recorded deletion undone");
   }
 
-  // Returns how many full members remain after their hosts have returned.
-  ptrdiff_t delete_salvaged_volume(uint64_t missed_write_count,
-                                   const std::set<Host*>& awaited_hosts = {}) {
+  bool has_salvage_key() const {
+    const std::string key = metadata::get_salvage_key(VolumeId(volume->record.id()));
+    return cluster->environment.etcd.read(key).revision != 0;
+  }
+
+  // Stops the members' hosts, and records a salvage.
+  void salvage_volume(uint64_t missed_write_count, const std::set<Host*>& awaited_hosts = {}) {
     MonitoredVolume salvaged(cluster->environment, volume->record);
     for (Host* host : awaited_hosts)
       salvaged.record.mutable_missing_proof()->add_awaited_hosts(host->get_name());
     const Sequence end(volume->record.last_end());
-    const auto has_replica = [](Host* host) {
-      return !host->get_device().get_store()->get_replicas().empty();
-    };
     run_only_hosts(unlisted_hosts);
     simulation->get_operator().finish_salvage(salvaged, end - missed_write_count);
     EXPECT_TRUE(simulation->run_for(1s));
+  }
+  // Returns how many full members remain after their hosts have returned.
+  ptrdiff_t delete_salvaged_volume() {
+    const auto has_replica = [](Host* host) {
+      return !host->get_device().get_store()->get_replicas().empty();
+    };
     force_deletion();
+    EXPECT_FALSE(has_salvage_key());
     run_only_hosts(all_hosts);
     EXPECT_TRUE(simulation->run_for(120s));
     return std::ranges::count_if(full_hosts, has_replica);
@@ -88,8 +96,71 @@ TEST_P(RecordedDeletionTest, OtherHostsRecordADeletionThatNoMemberAnswers) {
 }
 
 TEST_P(RecordedDeletionTest, ReturningMembersKeepWritesThatASalvageHasMissed) {
-  if (delete_salvaged_volume(/*missed_write_count=*/2) != kCopyCount)
+  salvage_volume(/*missed_write_count=*/2);
+  if (delete_salvaged_volume() != kCopyCount)
     cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+}
+
+TEST_P(RecordedDeletionTest, SalvageProtectsWritesAfterAChangeOfLeader) {
+  salvage_volume(/*missed_write_count=*/2);
+  stop_placement();
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(20s));
+  if (delete_salvaged_volume() != kCopyCount)
+    cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+}
+
+TEST_P(RecordedDeletionTest, SalvageProtectsWritesFromAConcurrentDeletion) {
+  for (Host* host : all_hosts) {
+    if (!unlisted_hosts.contains(host))
+      get_fabric().block_link(host->get_name(),
+                              cluster->placements.at(0)->get_process().get_name());
+  }
+  Operator& client = simulation->get_operator();
+  client.force_deletion(*volume);
+  ASSERT_TRUE(simulation->run_for(200ms));  // Its checks wait for the members.
+  client.finish_salvage(*volume, Sequence(volume->record.last_end()) - 2);
+  ASSERT_TRUE(cluster->run_until([&] { return has_salvage_key(); }, 1s));
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 60s));
+  ASSERT_EQ(read_volume_key().revision, 0);
+  get_fabric().heal_partitions();
+  ASSERT_TRUE(simulation->run_for(120s));
+  if (owner->get_device().get_store()->get_replicas().empty())
+    cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+}
+
+TEST_P(RecordedDeletionTest, SalvageProtectsWritesInALaterEpoch) {
+  MonitoredVolume salvaged(cluster->environment, volume->record);
+  salvaged.record.mutable_missing_proof()->add_awaited_hosts(first_peer->get_name());
+  ASSERT_TRUE(run_command(Command::kAttach, *owner));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_GT(volume->record.opened_epoch(), salvaged.record.opened_epoch());
+  // No member has a later write, so only the tombstones can protect the awaited one.
+  simulation->get_operator().finish_salvage(salvaged, Sequence(volume->record.last_end()));
+  ASSERT_TRUE(simulation->run_for(1s));
+  if (delete_salvaged_volume() == 0)
+    cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+}
+
+TEST_P(RecordedDeletionTest, ReleaseAfterASalvageBlocksNoDeletion) {
+  simulation->get_operator().finish_salvage(*volume, Sequence(volume->record.last_end()));
+  ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_TRUE(run_command(Command::kAttach, *owner));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_EQ(delete_salvaged_volume(), 0);
+}
+
+TEST_P(RecordedDeletionTest, SalvageLeavesNoKeyAfterAnUnforcedDeletion) {
+  Operator& client = simulation->get_operator();
+  client.finish_salvage(*volume, Sequence(volume->record.last_end()));
+  ASSERT_TRUE(cluster->run_until([&] { return has_salvage_key(); }, 1s));
+  ASSERT_TRUE(run_command(Command::kDelete, *owner));
+  EXPECT_FALSE(has_salvage_key());
+  client.finish_salvage(*volume, Sequence(1));
+  ASSERT_TRUE(simulation->run_for(1s));
+  EXPECT_FALSE(has_salvage_key());
 }
 
 TEST_P(RecordedDeletionTest, AnsweringMemberWithALaterWriteBlocksTheDeletionAfterASalvage) {
@@ -103,15 +174,15 @@ TEST_P(RecordedDeletionTest, AnsweringMemberWithALaterWriteBlocksTheDeletionAfte
 }
 
 TEST_P(RecordedDeletionTest, UnreadMembersKeepWritesBelowTheEndOfAnIncompleteSalvage) {
-  const ptrdiff_t kept_count =
-      delete_salvaged_volume(/*missed_write_count=*/0, {owner, first_peer});
-  if (kept_count < 2)
+  salvage_volume(/*missed_write_count=*/0, {owner, first_peer});
+  if (delete_salvaged_volume() < 2)
     cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
   EXPECT_TRUE(second_peer->get_device().get_store()->get_replicas().empty());
 }
 
 TEST_P(RecordedDeletionTest, ReturningMembersObeyTheDeletionOfACompletelySalvagedVolume) {
-  EXPECT_EQ(delete_salvaged_volume(/*missed_write_count=*/0), 0);
+  salvage_volume(/*missed_write_count=*/0);
+  EXPECT_EQ(delete_salvaged_volume(), 0);
 }
 
 TEST_P(RecordedDeletionTest, VolumeThatIsDetachedOnlyInARolledBackEtcdIsNotDeleted) {

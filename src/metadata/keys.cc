@@ -24,6 +24,8 @@ std::string get_deletion_key(VolumeId volume) {
   return append_id(kDeletionPrefix, volume.value() % kDeletionSlotCount);
 }
 
+std::string get_salvage_key(VolumeId volume) { return append_id(kSalvagePrefix, volume.value()); }
+
 std::string get_host_key(std::string_view host) { return fmt::format("{}{}", kHostPrefix, host); }
 
 std::string get_host_policy_key(std::string_view host) {

@@ -23,6 +23,7 @@
 //   copy-limits                          CopyLimits      placement
 //   last-deletion                        (text)          placement, a recovery
 //   deletions/SLOT                       VolumeDeletion  placement, a recovery
+//   salvages/ID                          VolumeRecord (a part)  placement
 //   cluster                              (its name)      set-up, in an external etcd
 //   revocations/KEY_ID                   (empty)         set-up
 //   recovery                             (empty)         a recovery, under its lease
@@ -59,6 +60,7 @@ inline constexpr const char* kRemovedHostPrefix = "/remora/v1/removed-hosts/";
 // Rewritten with each volume deletion, so that a creation which was sent earlier cannot follow it.
 inline constexpr const char* kLastDeletionKey = "/remora/v1/last-deletion";
 inline constexpr const char* kDeletionPrefix = "/remora/v1/deletions/";
+inline constexpr const char* kSalvagePrefix = "/remora/v1/salvages/";
 inline constexpr const char* kClusterNameKey = "/remora/v1/cluster";
 inline constexpr const char* kRevocationPrefix = "/remora/v1/revocations/";
 inline constexpr const char* kMaintenanceKey = "/remora/v1/maintenance";
@@ -75,6 +77,8 @@ std::string get_volume_key(VolumeId volume);
 std::string get_volume_name_key(std::string_view name);
 // Volumes share a fixed number of these keys, so a later deletion may overwrite that of `volume`.
 std::string get_deletion_key(VolumeId volume);
+// Exists from the end of a salvage until the deletion of `volume`.
+std::string get_salvage_key(VolumeId volume);
 std::string get_host_key(std::string_view host);
 std::string get_host_policy_key(std::string_view host);
 std::string get_removed_host_key(std::string_view host);

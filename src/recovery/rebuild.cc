@@ -18,7 +18,7 @@ namespace {
 // True for the keys that a rebuild replaces as a whole.
 bool is_rebuilt_key(const std::string& key) {
   return key.starts_with(metadata::kVolumePrefix) || key.starts_with(metadata::kVolumeNamePrefix) ||
-         key.starts_with(metadata::kDeletionPrefix) ||
+         key.starts_with(metadata::kDeletionPrefix) || key.starts_with(metadata::kSalvagePrefix) ||
          (key.starts_with(metadata::kOrderPrefix) && key != metadata::kGenerationKey);
 }
 
@@ -81,6 +81,14 @@ void write_deletions(const RecoveryFacts& facts, RebuiltMetadata& result) {
     revisions[key] = deletion.revision();
     result.values[key] = metadata::encode_value(deletion);
   }
+}
+
+// A forced deletion of the volume still needs its last salvage.
+void write_salvage(const RecoveryFacts& facts, VolumeId id, RebuiltMetadata& result) {
+  const std::string key = metadata::get_salvage_key(id);
+  const KeyValue entry = std::ranges::max(find_entry(facts.etcd, key),
+                                          find_entry(facts.backup, key), {}, &KeyValue::revision);
+  if (entry.revision != 0) result.values[key] = entry.value;
 }
 
 // Its cluster id may be on no surveyed store. The key lets it add that id when it returns.
@@ -165,6 +173,7 @@ DecidedVolumes write_volumes(const RecoveryFacts& facts, RebuiltMetadata& result
       result.values[metadata::get_tombstone_key(*host, ReplicaId(state->id()))] =
           metadata::encode_value(tombstone);
     }
+    if (decision.outcome != VolumeDecision::Outcome::kDeleted) write_salvage(facts, id, result);
     if (decision.outcome == VolumeDecision::Outcome::kUnrecoverable)
       decided.unrecoverable_ids.insert(id);
     if (decision.outcome != VolumeDecision::Outcome::kRestored) continue;

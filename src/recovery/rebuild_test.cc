@@ -141,6 +141,25 @@ TEST_F(RebuildTest, UndoesADeletionOnlyForWritesThatItsSalvageLacks) {
   EXPECT_TRUE(is_restored_after_salvage_through(4));
 }
 
+TEST_F(RebuildTest, KeepsTheLastSalvageUntilItsVolumeIsDeleted) {
+  const std::string key = metadata::get_salvage_key(VolumeId(1));
+  add_replicas(make_record(1, 10));
+  etcd[key] = {key, "first", 11};
+  rebuild();
+  EXPECT_EQ(result.values[key], "first");
+
+  backup[key] = {key, "second", 12};
+  rebuild();
+  EXPECT_EQ(result.values[key], "second");
+
+  proto::VolumeDeletion& marker = *inventories["host4"].add_volume_markers();
+  marker.set_volume_id(1);
+  marker.set_revision(13);
+  rebuild();
+  EXPECT_FALSE(result.values.contains(key));
+  EXPECT_TRUE(result.obsolete_keys.contains(key));
+}
+
 TEST_F(RebuildTest, IgnoresAGuestClaimWhileTheStoredRecordIsImporting) {
   proto::VersionedRecord copy = make_record(1, 10);
   proto::VolumeRecord claim = copy.record();

@@ -298,12 +298,12 @@ absl::StatusOr<SalvageResult> run_salvage(PlacementClient& client,
   } else {
     REMORA_RETURN_IF_ERROR(salvage.copy_to_volume(client, arguments));
   }
-  // Without this, `volume delete --force` is refused and names the remedy. The copy is unaffected.
+  SalvageResult result = salvage.get_result();
   if (!arguments.is_dry_run && !arguments.reads_lost_writes && !survey.is_snapshot) {
     const proto::VolumeRecord record = salvage.make_salvaged_record(sources.record());
-    client.call_idempotent(rpc::kFinishSalvage, record).IgnoreError();
+    result.recording_status = client.call_idempotent(rpc::kFinishSalvage, record).status();
   }
-  return salvage.get_result();
+  return result;
 }
 
 }  // namespace remora

@@ -25,6 +25,9 @@ struct SalvageResult {
   recovery::SalvageSurvey survey;
   BlockSet unreadable_blocks;
   uint64_t salvaged_bytes = 0;
+  // An error if etcd may lack the salvage, so that a forced deletion may ignore what the copy
+  // lacks.
+  absl::Status recording_status{};
 };
 
 absl::StatusOr<SalvageResult> run_salvage(PlacementClient& client,

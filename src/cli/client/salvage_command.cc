@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "cli/client/volume_commands.h"
 #include "config/sizes.h"
 
@@ -88,6 +89,14 @@ Output describe_result(const SalvageArguments& arguments, const SalvageResult& r
     output.status = absl::DataLossError(fmt::format(
         "the salvage of volume '{}' {}{}", arguments.name, absl::StrJoin(defects, " and "),
         arguments.is_dry_run ? "" : "; what was found is kept in " + target));
+  }
+  // Replaces kDataLoss, after which a script may continue with the deletion.
+  if (const absl::Status& error = result.recording_status; !error.ok()) {
+    output.status = set_message(
+        error, fmt::format("the salvage of volume '{}' is kept in {}, but may not be recorded: {}; "
+                           "repeat it before `volume delete --force`, which could otherwise "
+                           "destroy writes that it lacks",
+                           arguments.name, target, std::string(error.message())));
   }
   return output;
 }

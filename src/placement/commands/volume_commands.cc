@@ -76,14 +76,28 @@ proto::VolumeRecord make_record(Context context, const proto::CreateVolumeReques
   return record;
 }
 
-// Any write of a member on `awaited_hosts` may be one that the salvage lacks.
-void add_salvaged_end(uint64_t epoch, uint64_t sequence, const std::set<std::string>& awaited_hosts,
-                      Transaction& transaction) {
+// Returns the last sequence up to which `salvage` has the content of `record`. The release that
+// ends a repair's epoch changes no block, and the deletion itself may have caused one.
+uint64_t get_last_salvaged_sequence(const proto::VolumeRecord& salvage,
+                                    const proto::VolumeRecord& record) {
+  const uint64_t end = salvage.committed_sequence();
+  return record.last_write_sequence() > end ? end : std::max(end, record.last_end());
+}
+
+// Any write of a member on the awaited hosts of `salvage` may be one that it lacks. A host that is
+// down may have been abandoned with writes whose sequences the releases have reused.
+void add_salvaged_end(const HostTable& hosts, const proto::VolumeRecord& salvage,
+                      const proto::VolumeRecord& record, Transaction& transaction) {
+  const auto& awaited_hosts = salvage.missing_proof().awaited_hosts();
   for (auto& put : transaction.puts) {
     if (!metadata::is_tombstone_key(put.key)) continue;
     auto tombstone = *metadata::decode_value<proto::Tombstone>({put.key, put.value, 1});
-    tombstone.mutable_salvaged_end()->set_epoch(epoch);
-    const bool is_awaited = awaited_hosts.contains(std::string(metadata::get_order_host(put.key)));
+    tombstone.mutable_salvaged_end()->set_epoch(salvage.opened_epoch());
+    const std::string host(metadata::get_order_host(put.key));
+    const bool is_awaited = std::ranges::count(awaited_hosts, host) != 0;
+    const uint64_t sequence = hosts.get_host(host).is_up
+                                  ? get_last_salvaged_sequence(salvage, record)
+                                  : salvage.committed_sequence();
     tombstone.mutable_salvaged_end()->set_sequence(is_awaited ? 0 : sequence);
     put.value = metadata::encode_value(tombstone);
   }
@@ -274,7 +288,6 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
           absl::AbortedError(fmt::format("volume '{}' still exists after {} attempts to delete it",
                                          record.name(), kMaxDeletionAttempts)));
     }
-    deletion.salvage.reset();
     const auto attempt = std::make_shared<Deletion>(deletion);
     // Both checks may wait for silent hosts, so they run concurrently.
     auto delete_if_unserved = join_checks(
@@ -283,31 +296,43 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
           execute_deletion(*current, *attempt, std::move(done));
         });
     check_for_lost_snapshots(context_, *current, deletion.is_forced, delete_if_unserved);
-    const auto salvage = salvages_.find(VolumeId(record.id()));
-    if (!deletion.is_forced || salvage == salvages_.end())
+    if (!deletion.is_forced)
       return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
-    // The silent hosts may have returned to the owner only, or to a deputy in a later epoch.
-    find_write_above(
-        context_, record, salvage->second.end_sequence,
-        [this, record, attempt, last = salvage->second,
-         done = std::move(delete_if_unserved)](bool has_later_commit) mutable {
-          if (!has_later_commit) {
-            attempt->salvage = last;
-            if (last.opened_epoch != record.opened_epoch())
-              return check_unserved(context_, record, std::nullopt, std::move(done));
-            return check_unserved(context_, record, last.time, std::move(done));
-          }
-          check_unserved(
-              context_, record, std::nullopt,
-              [name = record.name(), done = std::move(done)](absl::Status status) mutable {
-                status.Update(absl::FailedPreconditionError(
-                    fmt::format("a member of volume '{}' has writes that its salvage lacks; repeat "
-                                "the salvage, or delete it without --force",
-                                name)));
-                done(status);
-              });
-        });
+    auto check_salvage = [this, record, attempt](KeyValue entry, StatusCallback done) {
+      attempt->salvage = std::move(entry);
+      check_forced_deletion(record, attempt->salvage, std::move(done));
+    };
+    context_.store.read(metadata::get_salvage_key(VolumeId(record.id())),
+                        lifetime_.guard(on_success(std::move(delete_if_unserved), check_salvage)));
   });
+}
+
+void VolumeCommands::check_forced_deletion(const proto::VolumeRecord& record,
+                                           const KeyValue& salvage_entry, StatusCallback done) {
+  if (salvage_entry.revision == 0)
+    return check_unserved(context_, record, std::nullopt, std::move(done));
+  const auto salvage = metadata::decode_value<proto::VolumeRecord>(salvage_entry);
+  if (!salvage.ok()) return done(salvage.status());
+  // Only the leader that has recorded the salvage knows which hosts have been silent ever since.
+  std::optional<Instant> salvage_time;
+  const auto found = salvage_times_.find(VolumeId(record.id()));
+  if (found != salvage_times_.end() && salvage->opened_epoch() == record.opened_epoch())
+    salvage_time = found->second;
+  // The silent hosts may have returned to the owner only, or to a deputy in a later epoch.
+  find_write_above(
+      context_, record, get_last_salvaged_sequence(*salvage, record),
+      [this, record, salvage_time, done = std::move(done)](bool has_later_commit) mutable {
+        if (!has_later_commit)
+          return check_unserved(context_, record, salvage_time, std::move(done));
+        check_unserved(context_, record, std::nullopt,
+                       [name = record.name(), done = std::move(done)](absl::Status status) mutable {
+                         status.Update(absl::FailedPreconditionError(fmt::format(
+                             "a member of volume '{}' has writes that its salvage lacks; repeat "
+                             "the salvage, or delete it without --force",
+                             name)));
+                         done(status);
+                       });
+      });
 }
 
 // A takeover changes the record before it serves, which fails the transaction.
@@ -319,10 +344,16 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
   auto send_transaction = [this, deadline, id = VolumeId(volume.record.id()),
                            revision = volume.revision, deletion = std::move(deletion)](
                               Transaction transaction, EmptyCallback done) {
-    if (const std::optional<Salvage>& salvage = deletion.salvage) {
-      add_salvaged_end(salvage->opened_epoch, salvage->end_sequence, salvage->awaited_hosts,
-                       transaction);
+    const std::string salvage_key = metadata::get_salvage_key(id);
+    // A salvage may have finished during the checks.
+    if (deletion.is_forced)
+      transaction.conditions.push_back({salvage_key, deletion.salvage.revision});
+    if (deletion.salvage.revision != 0) {
+      add_salvaged_end(context_.hosts,
+                       *metadata::decode_value<proto::VolumeRecord>(deletion.salvage),
+                       deletion.last_volume.record, transaction);
     }
+    transaction.deletes.push_back(salvage_key);
     transaction.puts.push_back({.key = metadata::kLastDeletionKey});
     transaction.puts.push_back(metadata::make_deletion_put(
         id, revision + 1, metadata::get_checked_version(deletion.last_volume.record, revision)));
@@ -343,6 +374,7 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
 }
 
 void VolumeCommands::confirm_deletion(const Deletion& deletion, EmptyCallback done) {
+  salvage_times_.erase(VolumeId(deletion.last_volume.record.id()));
   confirm_change(context_, lifetime_, deletion.last_volume,
                  deletion.is_forced ? ChangeKind::kForcedDeletion : ChangeKind::kDeletion,
                  [done = std::move(done)](const absl::Status& status) mutable {
@@ -440,13 +472,32 @@ void VolumeCommands::check_fence(const proto::NamedHostRequest& request, EmptyCa
       lifetime_.guard(on_success(std::move(done), check_volumes)));
 }
 
-void VolumeCommands::finish_salvage(const proto::VolumeRecord& record, EmptyCallback done) {
-  const auto& awaited_hosts = record.missing_proof().awaited_hosts();
-  salvages_[VolumeId(record.id())] = {record.opened_epoch(),
-                                      record.committed_sequence(),
-                                      context_.loop.get_time(),
-                                      {awaited_hosts.begin(), awaited_hosts.end()}};
-  done(proto::Empty());
+// The transaction requires the volume's record, so that the key cannot outlive the volume.
+void VolumeCommands::finish_salvage(const proto::VolumeRecord& record, const CommandLimits& limits,
+                                    EmptyCallback done) {
+  const VolumeId id(record.id());
+  proto::VolumeRecord salvage;
+  salvage.set_id(record.id());
+  salvage.set_opened_epoch(record.opened_epoch());
+  salvage.set_committed_sequence(record.committed_sequence());
+  *salvage.mutable_missing_proof() = record.missing_proof();
+  auto handle_result = [this, id, salvage, limits](const TransactionResult& result,
+                                                   EmptyCallback done) {
+    if (!result.is_applied) return finish_salvage(salvage, limits, std::move(done));
+    salvage_times_[id] = context_.loop.get_time();
+    done(proto::Empty());
+  };
+  context_.catalog.read_volume(
+      id, [this, id, salvage, handle_result, deadline = limits.deadline,
+           done = std::move(done)](const absl::StatusOr<VersionedVolume>& volume) mutable {
+        if (absl::IsNotFound(volume.status())) return done(proto::Empty());
+        if (!volume.ok()) return done(volume.status());
+        context_.tokens.execute_transaction(
+            deadline,
+            {.conditions = {{metadata::get_volume_key(id), volume->revision}},
+             .puts = {{metadata::get_salvage_key(id), metadata::encode_value(salvage)}}},
+            on_success(std::move(done), handle_result));
+      });
 }
 
 }  // namespace remora::placement

@@ -48,23 +48,18 @@ class VolumeCommands {
   void check_fence(const proto::NamedHostRequest& request, EmptyCallback done);
   // With a salvage, the operator has given up the members of `record` that do not answer. Its
   // `committed_sequence` is the salvage's last write, and the members on its `awaited_hosts` may
-  // have earlier writes that the salvage lacks.
-  void finish_salvage(const proto::VolumeRecord& record, EmptyCallback done);
+  // have earlier writes that the salvage lacks. Succeeds once etcd has stored these fields.
+  void finish_salvage(const proto::VolumeRecord& record, const CommandLimits& limits,
+                      EmptyCallback done);
 
  private:
-  struct Salvage {
-    uint64_t opened_epoch = 0;
-    uint64_t end_sequence = 0;
-    Instant time;
-    std::set<std::string> awaited_hosts;
-  };
   struct Deletion {
     CommandDeadline deadline;
     VersionedVolume last_volume;  // From the latest read that found the record.
     bool is_forced = false;
     bool requires_importing = false;
     int attempt_count = 0;
-    std::optional<Salvage> salvage{};  // If the attempt relies on one.
+    KeyValue salvage{};  // The salvage key, as the attempt of a forced deletion has read it.
   };
 
   using MembersCallback = ResultCallback<std::vector<Addition>>;
@@ -79,6 +74,8 @@ class VolumeCommands {
                         StatusReply done);
   void reply_to_creation(const VersionedVolume& volume, StatusReply done);
   void attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done);
+  void check_forced_deletion(const proto::VolumeRecord& record, const KeyValue& salvage_entry,
+                             StatusCallback done);
   void execute_deletion(const VersionedVolume& volume, Deletion deletion, EmptyCallback done);
   void confirm_deletion(const Deletion& deletion, EmptyCallback done);
 
@@ -87,8 +84,8 @@ class VolumeCommands {
   RunningVerifications verifications_;
   Reconciler& reconciler_;
   DependentsWriter& dependents_;
-  Revision last_deletion_revision_ = 0;   // May be outdated; a creation then learns it and retries.
-  std::map<VolumeId, Salvage> salvages_;  // The last one of each volume.
+  Revision last_deletion_revision_ = 0;  // May be outdated; a creation then learns it and retries.
+  std::map<VolumeId, Instant> salvage_times_;  // Of each volume's last salvage in this term.
   Lifetime lifetime_;
 };
 
