@@ -106,6 +106,15 @@ TEST_F(ControlPlaneGuardTest, FailureOfTheStandbyEndsTheLabelOfTheLeadersHost) {
   EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host3"));
 }
 
+TEST_F(ControlPlaneGuardTest, StatusWaitsOnceForASilentStandbyAndEtcdMember) {
+  ASSERT_EQ(request_grant("host3"), "granted");
+  instances.at("placement1").process.pause();
+  hosts.at("host1").store.set_reachable(false);
+  const Instant start_time = client.process.get_time();
+  EXPECT_THAT(list_safe_hosts(), testing::IsEmpty());
+  EXPECT_LT(client.process.get_time() - start_time, 3s);  // Simulated time. Each probe takes 2 s.
+}
+
 TEST_F(ControlPlaneGuardTest, DrainedHostWithAServiceIsSafeToRebootOnlyWithAGrant) {
   for (const char* host : {"host0", "host1", "host4", "host5"}) drain_host(host);
   EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host5"));

@@ -1,5 +1,7 @@
 #include "placement/commands/host_commands.h"
 
+#include <array>
+
 #include "metadata/keys.h"
 #include "placement/commands/ownership_table.h"
 #include "placement/commands/resumable_guests.h"
@@ -306,10 +308,19 @@ void HostCommands::get_cluster_status(const proto::ClusterStatusRequest& request
   etcd_probe_.check_etcd(!awaits_reports, [=, this, await_reports = std::move(await_reports)](
                                               const absl::Status& etcd_status) mutable {
     if (!etcd_status.ok()) return await_reports(etcd_status, {});
-    control_plane_.refresh_instances([=, this, await_reports = std::move(await_reports)]() mutable {
-      control_plane_.list_failed_etcd_members(
-          !awaits_reports, std::bind_front(std::move(await_reports), etcd_status));
-    });
+    // One dead machine can make both probes time out, and the status page waits for only one.
+    const auto failed_members = std::make_shared<std::vector<std::string>>();
+    const auto probe = [&](bool is_etcd, const auto& finish) {
+      if (!is_etcd) return control_plane_.refresh_instances(finish);
+      control_plane_.list_failed_etcd_members(!awaits_reports, [=](const auto& endpoints) {
+        *failed_members = endpoints;
+        finish();
+      });
+    };
+    run_in_parallel(std::array{false, true}, probe,
+                    [failed_members, await_reports = std::move(await_reports)]() mutable {
+                      await_reports(absl::OkStatus(), *failed_members);
+                    });
   });
 }
 
