@@ -420,12 +420,13 @@ void VolumeCommands::show_volume(const proto::NamedVolumeRequest& request, Statu
 }
 
 void VolumeCommands::verify_volume(const proto::NamedVolumeRequest& request,
+                                   const CommandLimits& limits,
                                    ResultCallback<proto::VerifyVolumeResponse> done) {
-  read_current_volume(context_, request.name(),
-                      on_success(std::move(done), [this](const VersionedVolume& volume, auto done) {
-                        verify_copies(context_, verification_limiter_, verifications_, volume,
-                                      std::move(done));
-                      }));
+  auto verify = [this, deadline = limits.deadline](const VersionedVolume& volume, auto done) {
+    verify_copies(context_, verification_limiter_, slice_reader_, verifications_, volume, deadline,
+                  std::move(done));
+  };
+  read_current_volume(context_, request.name(), on_success(std::move(done), verify));
 }
 
 void VolumeCommands::find_volume_sources(const proto::VolumeSourcesRequest& request,

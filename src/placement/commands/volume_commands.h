@@ -38,7 +38,7 @@ class VolumeCommands {
   void list_volumes(const proto::ListVolumesRequest& request,
                     ResultCallback<proto::ListVolumesResponse> done);
   void show_volume(const proto::NamedVolumeRequest& request, StatusReply done);
-  void verify_volume(const proto::NamedVolumeRequest& request,
+  void verify_volume(const proto::NamedVolumeRequest& request, const CommandLimits& limits,
                      ResultCallback<proto::VerifyVolumeResponse> done);
   void find_volume_sources(const proto::VolumeSourcesRequest& request,
                            ResultCallback<proto::VolumeSources> done);
@@ -81,6 +81,7 @@ class VolumeCommands {
 
   Context context_;
   ReadLimiter verification_limiter_{context_.loop};
+  SliceReader slice_reader_{context_};
   RunningVerifications verifications_;
   Reconciler& reconciler_;
   DependentsWriter& dependents_;

@@ -1,7 +1,7 @@
 #include "placement/commands/volume_verification.h"
 
 #include <algorithm>
-#include <array>
+#include <list>
 #include <map>
 #include <memory>
 #include <vector>
@@ -15,18 +15,20 @@
 namespace remora::placement {
 namespace {
 
-// Generous, because hosts give copy traffic a lower priority than guests.
-constexpr Duration kSliceTimeout = 30s;
 constexpr size_t kParallelRangeCount = 8;
-// More ranges than run in parallel, because a thin volume's data may be in a few of them.
-constexpr uint64_t kRangeCount = 256;
 constexpr int kMaxProblemCount = 32;
 
 class Verification : public std::enable_shared_from_this<Verification> {
  public:
-  Verification(Context context, ReadLimiter& limiter, proto::VolumeRecord record,
+  Verification(Context context, ReadLimiter& limiter, SliceReader& reader,
+               proto::VolumeRecord record, CommandDeadline deadline,
                ResultCallback<proto::VerifyVolumeResponse> done)
-      : context_(context), limiter_(limiter), record_(std::move(record)), done_(std::move(done)) {
+      : context_(context),
+        limiter_(limiter),
+        reader_(reader),
+        deadline_(deadline),
+        record_(std::move(record)),
+        done_(std::move(done)) {
     for (const proto::Member& member : record_.members()) {
       if (member.role() == proto::ROLE_FULL) members_.push_back(&member);
     }
@@ -39,10 +41,12 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
   std::weak_ptr<bool> get_cancellation_flag() const { return is_cancelled_; }
 
-  void start() {
-    run_in_parallel(
-        cursors_, [this](Cursor& cursor, const auto& finish) { advance_cursor(cursor, finish); },
-        [self = shared_from_this()] { self->finish(); });
+  // Gives each further view a cursor, while fewer than kParallelRangeCount exist.
+  void start_views() {
+    const BlockIndex end_block = get_first_block(ChunkIndex(get_chunk_count(record_.size_bytes())));
+    while (cursors_.size() < kParallelRangeCount && view_index_ < views_.size() && can_continue())
+      enqueue_read(cursors_.emplace_back(Cursor{BlockIndex(), end_block, &views_[view_index_++]}));
+    if (cursors_.empty()) finish();
   }
 
  private:
@@ -58,50 +62,54 @@ class Verification : public std::enable_shared_from_this<Verification> {
     BlockIndex block;
     BlockIndex end_block;
     View* view = nullptr;
-    std::map<ReplicaId, Slice> slices;
+    std::map<ReplicaId, Slice> slices{};
   };
 
-  void advance_cursor(Cursor& cursor, Callback<void()> done) {
-    const bool is_readable = errors_.size() < members_.size();
-    if (!is_readable || (cursor.block == cursor.end_block && !claim_range(cursor))) {
-      return done();
+  bool can_continue() const { return !is_incomplete_ && errors_.size() < members_.size(); }
+
+  void advance_cursor(Cursor& cursor) {
+    if (cursor.block < cursor.end_block && can_continue()) {
+      if (cursors_.size() < kParallelRangeCount) split_range(cursor);
+      return enqueue_read(cursor);
     }
-    limiter_.enqueue_read(
-        [this, &cursor, done = std::move(done)](Callback<void()> release_slot) mutable {
-          compare_next_slices(cursor, std::move(release_slot), std::move(done));
-        });
+    cursors_.remove_if([&](const Cursor& other) { return &other == &cursor; });
+    start_views();
   }
 
-  void compare_next_slices(Cursor& cursor, Callback<void()> release_slot, Callback<void()> done) {
-    if (*is_cancelled_) {
+  // One slice covers any number of empty chunks, so only a range that needs several is divided.
+  void split_range(Cursor& cursor) {
+    const ChunkIndex first_chunk = get_chunk(cursor.block);
+    const uint64_t chunk_count = get_chunk(cursor.end_block) - first_chunk;
+    if (chunk_count < 2) return;
+    const BlockIndex middle_block = get_first_block(first_chunk + chunk_count / 2);
+    enqueue_read(cursors_.emplace_back(Cursor{middle_block, cursor.end_block, cursor.view}));
+    cursor.end_block = middle_block;
+    std::erase_if(cursor.slices,
+                  [&](const auto& entry) { return entry.second.get_end_block() > middle_block; });
+  }
+
+  void enqueue_read(Cursor& cursor) {
+    limiter_.enqueue_read([self = shared_from_this(), &cursor](Callback<void()> release_slot) {
+      self->compare_next_slices(cursor, std::move(release_slot));
+    });
+  }
+
+  void compare_next_slices(Cursor& cursor, Callback<void()> release_slot) {
+    if (*is_cancelled_ || deadline_.is_client_disconnected()) {
       is_incomplete_ = true;
       release_slot();
-      return done();
+      return advance_cursor(cursor);
     }
     run_in_parallel(
         members_,
         [&](const proto::Member* member, const auto& finish) {
           read_slice(cursor, *member, finish);
         },
-        [this, &cursor, release_slot = std::move(release_slot), done = std::move(done)]() mutable {
+        [self = shared_from_this(), &cursor, release_slot = std::move(release_slot)]() mutable {
           release_slot();
-          compare_prefix(cursor);
-          advance_cursor(cursor, std::move(done));
+          self->compare_prefix(cursor);
+          self->advance_cursor(cursor);
         });
-  }
-
-  bool claim_range(Cursor& cursor) {
-    const uint64_t chunk_count = get_chunk_count(record_.size_bytes());
-    if (next_chunk_ == ChunkIndex(chunk_count) && view_index_ + 1 < views_.size()) {
-      ++view_index_;
-      next_chunk_ = ChunkIndex();
-    }
-    cursor.view = &views_[view_index_];
-    cursor.block = get_first_block(next_chunk_);
-    next_chunk_ = std::min(next_chunk_ + divide_rounding_up(chunk_count, kRangeCount),
-                           ChunkIndex(chunk_count));
-    cursor.end_block = get_first_block(next_chunk_);
-    return cursor.block < cursor.end_block;
   }
 
   void read_slice(Cursor& cursor, const proto::Member& member, Callback<void()> done,
@@ -119,11 +127,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
       *request.mutable_known_versions() =
           encode_intervals(SequenceSet(Sequence(1), cursor.view->previous_sequence + 1));
     }
-    // The channel serves all stores of the host, so other replies say nothing about this one.
-    auto method = rpc::kFill;
-    method.is_throttled = false;
-    context_.monitor.call_host(
-        member.host(), method, request, kSliceTimeout,
+    reader_.read_slice(
+        member, request,
         [this, &cursor, &member, is_retry, done = std::move(done)](auto response) mutable {
           // An idle connection to a host that lost power fails only when it is used.
           if (absl::IsFailedPrecondition(response.status()) && !is_retry) {
@@ -131,8 +136,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
           }
           store_slice(cursor, member, std::move(response));
           done();
-        },
-        rpc::TrafficClass::kCopy);
+        });
   }
 
   void store_slice(Cursor& cursor, const proto::Member& member,
@@ -191,6 +195,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
   void finish() {
     if (is_incomplete_) {
+      if (!*is_cancelled_) return done_(absl::CancelledError("the client has disconnected"));
       return done_(absl::AbortedError(fmt::format(
           "a later verification of volume '{}' has replaced this one", record_.name())));
     }
@@ -211,32 +216,34 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
   Context context_;
   ReadLimiter& limiter_;
+  SliceReader& reader_;
+  CommandDeadline deadline_;  // Only its connection matters.
   proto::VolumeRecord record_;
   ResultCallback<proto::VerifyVolumeResponse> done_;
   std::vector<const proto::Member*> members_;
   std::vector<View> views_{View()};
-  size_t view_index_ = 0;
+  size_t view_index_ = 0;  // The first one that has had no cursor.
   const std::shared_ptr<bool> is_cancelled_ = std::make_shared<bool>(false);
   bool is_incomplete_ = false;
-  std::array<Cursor, kParallelRangeCount> cursors_;
-  ChunkIndex next_chunk_;                    // The first one that no cursor has claimed.
+  std::list<Cursor> cursors_;                // Each has a read that is queued or pending.
   std::map<ReplicaId, std::string> errors_;  // The first of each member, which is not read again.
   proto::VerifyVolumeResponse result_;
 };
 
 }  // namespace
 
-void verify_copies(Context context, ReadLimiter& limiter, RunningVerifications& running,
-                   const VersionedVolume& volume,
-                   ResultCallback<proto::VerifyVolumeResponse> done) {
+void verify_copies(Context context, ReadLimiter& limiter, SliceReader& reader,
+                   RunningVerifications& running, const VersionedVolume& volume,
+                   CommandDeadline deadline, ResultCallback<proto::VerifyVolumeResponse> done) {
   std::erase_if(running, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<bool>& flag = running[VolumeId(volume.record.id())];
   if (const auto is_cancelled = flag.lock()) *is_cancelled = true;
-  const auto verification =
-      std::make_shared<Verification>(context, limiter, volume.record, std::move(done));
+  const auto verification = std::make_shared<Verification>(context, limiter, reader, volume.record,
+                                                           deadline, std::move(done));
   flag = verification->get_cancellation_flag();
   // The verification itself reports a member that does not answer.
-  refresh_members(context, volume, [verification](const absl::Status&) { verification->start(); });
+  refresh_members(context, volume,
+                  [verification](const absl::Status&) { verification->start_views(); });
 }
 
 }  // namespace remora::placement

@@ -53,14 +53,13 @@ class CommandDeadline {
   absl::Status check() const {
     return loop_->get_time() < get_time() ? absl::OkStatus() : rpc::make_expired_command_error();
   }
-
- private:
   bool is_client_disconnected() const {
     if (responders_ == nullptr || !responders_->contains(command_id_)) return false;
     const auto responder = responders_->at(command_id_).lock();
     return responder && responder->get_caller().name.empty();
   }
 
+ private:
   EventLoop* loop_;
   Instant time_;
   const CommandResponders* responders_ = nullptr;
