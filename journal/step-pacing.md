@@ -94,3 +94,22 @@ row. On another VM, while it was 27 ms, the last build had a p99 of 11 ms, and 2
 A quiet inspection takes 3.4 ms, of which 2.4 ms are its linearizable etcd read. Without that read, `volume show`
 could name a former owner, so it stays. Through the command socket the whole command takes 5 to 9 ms more than the
 RPC, against about 30 ms more over TLS.
+
+## Many drains
+
+At 600 and 1,800 real hosts, all drains ended together or not at all ([K25](bugs/K25-concurrent-drains.md)). `ConcurrentDrainTest` reproduces that in the simulator:
+12 of 60 hosts drain, with 1,200 volumes, copies that take no time and a round trip of 20 ms to etcd. Simulated seconds until the first, the sixth and the last host is empty:
+
+| Pacer | 4 commands a second | 40 commands a second | One host with a round trip of 400 ms |
+|---|---|---|---|
+| Before | 13.4, 13.9, 14.0 | 13.3, 13.9, 13.9 | 2.5, 3.1, 5.4 |
+| Only: four slots for each command | 2.6, 2.7, 2.8 | 11.2, 11.6, 11.7 | 2.5, 3.1, 5.4 |
+| Only: the oldest drain first | 2.7, 8.2, 13.5 | 2.7, 8.2, 13.5 | 2.1, 3.4, 5.3 |
+| **Both** | **1.2, 2.1, 2.7** | **2.3, 6.8, 10.9** | 2.1, 3.4, 5.3 |
+
+**Wrong guess:** I had expected the slow host to throttle the others still. Only its own steps are late. The simulated etcd has a latency but no capacity,
+so these runs do not show what the further steps cost a command. At 600 real hosts, [64 slots beside commands](real-fleet.md#drains-of-empty-volumes) gave a
+preparation's p99 of 265 ms, and 8 gave 204 ms on other VMs.
+
+Not built: a strict order of the drains, in which one whose steps keep failing could hold all of eight slots; and adding and removing a member in one swap,
+which would save a third to a half of the steps, but changes the owner's protocol.

@@ -92,6 +92,40 @@ TEST(StepPacerTest, StartOfACopyPassesTheOtherSteps) {
   EXPECT_EQ(pacer.take_next_volume(), std::nullopt);
 }
 
+TEST(StepPacerTest, EachRecentCommandRemovesSlots) {
+  sim::Scheduler scheduler(1);
+  sim::Process process(scheduler, "placement");
+  StepPacer pacer(process, 0s, [] {});
+  const auto count_slots = [&] {
+    std::vector<StepPacer::StepId> steps;
+    while (pacer.request_slot(VolumeId(1))) steps.push_back(pacer.start_step());
+    for (const StepPacer::StepId step : steps) pacer.finish_step(step);
+    return steps.size();
+  };
+  for (int index = 0; index < 100; ++index) pacer.record_command();
+  EXPECT_EQ(count_slots(), StepPacer::kReducedSlotCount);
+  scheduler.run_for(StepPacer::kReductionPeriod / 2);
+  pacer.record_command();
+  scheduler.run_for(StepPacer::kReductionPeriod * 3 / 4);
+  EXPECT_EQ(count_slots(), StepPacer::kSlotCount - StepPacer::kSlotsPerCommand);
+  scheduler.run_for(StepPacer::kReductionPeriod);
+  EXPECT_EQ(count_slots(), StepPacer::kSlotCount);
+}
+
+TEST(StepPacerTest, OlderDrainPassesALaterOneButDoesNotStopIt) {
+  sim::Scheduler scheduler(1);
+  sim::Process process(scheduler, "placement");
+  StepPacer pacer(process, 0s, [] {});
+  while (pacer.request_slot(VolumeId(1), /*is_first=*/false, /*drain_revision=*/20))
+    pacer.start_step();
+  for (const uint64_t id : {2, 3, 4, 5})
+    pacer.request_slot(VolumeId(id), /*is_first=*/false, /*drain_revision=*/10);
+  pacer.request_slot(VolumeId(6));
+  pacer.finish_step(1);
+  for (const uint64_t id : {6, 2, 3, 1, 4, 5}) EXPECT_EQ(pacer.take_next_volume(), VolumeId(id));
+  EXPECT_EQ(pacer.take_next_volume(), std::nullopt);
+}
+
 // Every volume has its guest on host0, and a member on each of host0 to host3. The swaps of host0
 // are slower than a slot's timeout.
 class PacedStepsTest : public ServiceFixture {

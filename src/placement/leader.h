@@ -34,7 +34,7 @@ class Leader {
     return monitor_.is_loaded() && catalog_.is_loaded() && maintenance_.is_loaded();
   }
 
-  void prioritize_commands() { reconciler_.get_pacer().reduce_slots(); }
+  void prioritize_commands() { reconciler_.get_pacer().record_command(); }
 
   Context get_context() const { return context_; }
 

@@ -4,6 +4,8 @@ namespace remora::placement {
 namespace {
 
 constexpr double kAveragedStepCount = 32;
+constexpr size_t kMaxCommandCount =
+    (StepPacer::kSlotCount - StepPacer::kReducedSlotCount) / StepPacer::kSlotsPerCommand;
 
 }  // namespace
 
@@ -11,19 +13,49 @@ void StepPacer::reduce_slots() {
   reduction_timer_.start(kReductionPeriod, [this] { notify_if_slot_is_free(); });
 }
 
-bool StepPacer::request_slot(VolumeId volume, bool is_first) {
+void StepPacer::record_command() {
+  command_expiry_times_.push_back(loop_.get_time() + kReductionPeriod);
+  if (command_expiry_times_.size() > kMaxCommandCount) command_expiry_times_.pop_front();
+  if (!command_timer_.is_running())
+    command_timer_.start(kReductionPeriod, [this] { expire_commands(); });
+}
+
+void StepPacer::expire_commands() {
+  const Instant now = loop_.get_time();
+  std::erase_if(command_expiry_times_, [now](Instant time) { return time <= now; });
+  if (!command_expiry_times_.empty())
+    command_timer_.start(command_expiry_times_.front() - now, [this] { expire_commands(); });
+  notify_if_slot_is_free();
+}
+
+bool StepPacer::has_free_slot() const {
+  const size_t slot_count = reduction_timer_.is_running()
+                                ? kReducedSlotCount
+                                : kSlotCount - kSlotsPerCommand * command_expiry_times_.size();
+  return !interval_timer_.is_running() && slot_timers_.size() < slot_count;
+}
+
+bool StepPacer::request_slot(VolumeId volume, bool is_first, Revision drain_revision) {
   if (has_free_slot()) return true;
-  QueueKey& key = queue_keys_.try_emplace(volume, true, ++request_count_).first->second;
+  QueueKey& key =
+      queue_keys_.try_emplace(volume, QueueKey{.request_index = ++request_count_}).first->second;
   queue_.erase(key);
-  key.first = !is_first;
+  key.is_ordinary = !is_first;
+  key.drain_revision = is_first ? 0 : drain_revision;
   queue_.emplace(key, volume);
+  volumes_by_request_index_.emplace(key.request_index, volume);
   return false;
 }
 
 std::optional<VolumeId> StepPacer::take_next_volume() {
   if (queue_.empty() || !has_free_slot()) return std::nullopt;
-  const VolumeId volume = queue_.extract(queue_.begin()).mapped();
-  queue_keys_.erase(volume);
+  const bool is_fair_turn =
+      queue_.begin()->first.is_ordinary && ++turn_count_ % kFairTurnInterval == 0;
+  const VolumeId volume =
+      is_fair_turn ? volumes_by_request_index_.begin()->second : queue_.begin()->second;
+  const QueueKey key = queue_keys_.extract(volume).mapped();
+  queue_.erase(key);
+  volumes_by_request_index_.erase(key.request_index);
   return volume;
 }
 

@@ -78,6 +78,19 @@ const char* describe_removal(const MemberView& member) {
   return member.is_incoming() ? "no longer needed" : "surplus copy";
 }
 
+// Returns the revision of the oldest drain that concerns the volume. Zero if none does, or if a
+// member must be replaced for another reason.
+Revision get_drain_revision(const VolumeLayout& layout) {
+  std::optional<Revision> revision;
+  for (const MemberView& member : layout.get_members()) {
+    const HostView& host = *member.host;
+    if (member.is_dead) return 0;
+    if (host.is_draining && (!revision || host.policy_revision < *revision))
+      revision = host.policy_revision;
+  }
+  return revision.value_or(0);
+}
+
 bool has_slow_fill(const MemberView& member) {
   return member.is_incoming() && member.host->slowness.has_value();
 }
@@ -241,7 +254,8 @@ Plan VolumeController::take_step(const VersionedVolume& volume, const VolumeLayo
     if (plan.starts_copy()) requested_copy_->target = plan.additions.front().host;
   }
   const auto has_slot = [&] {
-    return plan.is_urgent || pacer_.request_slot(id_, /*is_first=*/plan.is_copy_admitted);
+    return plan.is_urgent ||
+           pacer_.request_slot(id_, /*is_first=*/plan.is_copy_admitted, get_drain_revision(layout));
   };
   if (!record.has_attachment()) {
     if (may_change_attachment && !needs_internal_attachment(record, plan)) {

@@ -47,6 +47,7 @@ HostMonitor::HostMonitor(EventLoop& loop, Network& network, KeyValueStore& store
           [this](const std::string& key, const auto* /*previous*/, const auto* current) {
             update_view(get_host_name(key), [&](HostView& host) {
               host.is_draining = current != nullptr && current->record.is_draining();
+              host.policy_revision = current != nullptr ? current->revision : 0;
               host.is_retiring = current != nullptr && current->record.is_retiring();
             });
           },

@@ -8,6 +8,7 @@
 
 #include "base/types.h"
 #include "io/event_loop.h"
+#include "io/key_value_store.h"
 #include "proto/host_control.pb.h"
 
 namespace remora::placement {
@@ -107,6 +108,7 @@ struct HostView {
   bool is_awaiting_poll = false;
   bool is_incompatible = false;  // It answered the last poll in another wire format.
   bool is_draining = false;
+  Revision policy_revision = 0;  // Of the last change to its policy, such as the start of a drain.
   bool is_retiring = false;
   bool is_lost_in_recovery = false;  // See HostRecord.
   bool is_declared_lost = false;     // It has been down ever since the operator made it retire.
