@@ -1,8 +1,13 @@
 #include "etcd/access_control.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <cstdio>
+
+#include "etcd/etcd_client.h"
 #include "etcd/test_cluster.h"
+#include "etcd_api/rpc.grpc.pb.h"
 #include "metadata/keys.h"
 
 namespace remora {
@@ -15,6 +20,21 @@ class AccessControlTest : public testing::Test {
   }
   BlockingStore connect_as(const std::string& name) {
     return {*reactor, cluster.get_endpoints(), cluster.get_authority().issue({.name = name})};
+  }
+  template <class Stub, class Request, class Response>
+  absl::StatusOr<Response> call_as(const TlsFiles& files,
+                                   UnaryMethod<Stub, Request, Response> method,
+                                   const std::type_identity_t<Request>& request) {
+    EtcdClient client(*reactor, cluster.get_endpoints(), files);
+    std::optional<absl::StatusOr<Response>> result;
+    for (int attempt_count = 0;
+         attempt_count < 10 && (!result || is_transient_etcd_error(result->status()));
+         ++attempt_count) {
+      result.reset();
+      client.call(method, request, [&](auto response) { result = std::move(response); });
+      REMORA_CHECK(run_until(*reactor, [&] { return result.has_value(); }));
+    }
+    return *std::move(result);
   }
 
   std::unique_ptr<Reactor> reactor = *Reactor::create();
@@ -67,6 +87,36 @@ TEST_F(AccessControlTest, DeniesUnlistedCertificateUntilItIsAdded) {
 
   ASSERT_EQ(enable_access_control({"host0", "host1"}), absl::OkStatus());
   EXPECT_EQ(host.put(key), absl::OkStatus());
+}
+
+// Known issue K18, unless the installed etcd has the fix.
+TEST_F(AccessControlTest, DeniesAWriteInANestedTransaction) {
+  namespace api = etcdserverpb;
+  ASSERT_EQ(enable_access_control({"host1"}), absl::OkStatus());
+  const std::string version =
+      call_as(administrator, &api::Maintenance::Stub::PrepareAsyncStatus, {}).value().version();
+  std::pair<int, int> series;
+  int patch = 0;
+  ASSERT_EQ(std::sscanf(version.c_str(), "%d.%d.%d", &series.first, &series.second, &patch), 3);
+  const std::map<std::pair<int, int>, int> first_fixes{{{3, 4}, 42}, {{3, 5}, 28}, {{3, 6}, 9}};
+  const bool has_fix = !first_fixes.contains(series) || patch >= first_fixes.at(series);
+
+  const TlsFiles host = cluster.get_authority().issue({.name = "host1"});
+  api::TxnRequest flat;
+  flat.add_success()->mutable_request_put()->set_key(metadata::kLeaderKey);
+  api::TxnRequest nested;
+  *nested.add_success()->mutable_request_txn() = flat;
+  const auto is_denied = [&](const api::TxnRequest& request) {
+    return absl::IsPermissionDenied(
+        call_as(host, &api::KV::Stub::PrepareAsyncTxn, request).status());
+  };
+  ASSERT_TRUE(is_denied(flat));
+  const bool is_nested_denied = is_denied(nested);
+  if (has_fix) {
+    EXPECT_TRUE(is_nested_denied);
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_nested_denied) << "K18", "K18");
+  }
 }
 
 TEST_F(AccessControlTest, RejectsHostNamesOfPrivilegedUsers) {
