@@ -1,8 +1,11 @@
 #include "tls/revocation_list.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <openssl/pem.h>
+#include <openssl/sha.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -14,6 +17,13 @@
 
 namespace remora {
 namespace {
+
+constexpr char kByteOrderMark[] = "\xEF\xBB\xBF";
+
+bool is_key_id(std::string_view text) {
+  return text.size() == size_t{2} * SHA256_DIGEST_LENGTH &&
+         std::ranges::all_of(text, absl::ascii_isxdigit);
+}
 
 std::filesystem::path get_revoked_keys_path(const std::string& ca_path) {
   return std::filesystem::path(ca_path).replace_filename("revoked-keys");
@@ -50,11 +60,17 @@ absl::StatusOr<RevocationList::Registration> RevocationList::register_socket(
 }
 
 absl::StatusOr<std::set<std::string>> read_revoked_keys(const std::string& ca_path) {
-  const absl::StatusOr<std::string> text = read_file(get_revoked_keys_path(ca_path));
+  const std::filesystem::path path = get_revoked_keys_path(ca_path);
+  const absl::StatusOr<std::string> text = read_file(path);
   if (absl::IsNotFound(text.status())) return std::set<std::string>();
   REMORA_RETURN_IF_ERROR(text.status());
-  std::set<std::string> key_ids = absl::StrSplit(*text, '\n', absl::SkipEmpty());
-  return key_ids;
+  std::set<std::string> key_ids =
+      absl::StrSplit(absl::AsciiStrToLower(absl::StripPrefix(*text, kByteOrderMark)),
+                     absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
+  // Any other text would match no key, and so revoke nothing.
+  if (std::ranges::all_of(key_ids, is_key_id)) return key_ids;
+  return absl::InvalidArgumentError(
+      path.string() + " must contain only key ids of 64 hexadecimal digits, in ASCII");
 }
 
 absl::Status add_revoked_keys(const std::string& ca_path, const std::set<std::string>& key_ids) {
