@@ -92,7 +92,8 @@ void FillTarget::set_order(const proto::FillOrder& order, proto::Role role) {
 // heartbeats. So its requests would last until kSliceTimeout.
 //
 // A source that is only busy still serves a cancelled request. So silence cancels one only while
-// another source is known to be fast, which that source's own silence disproves.
+// another source is known to be fast, which that source's own silence disproves. A source that is
+// not preferred gets no request otherwise, so it counts as fast until its first.
 void FillTarget::cancel_requests_to_hung_sources() {
   const Instant now = host_.loop.get_time();
   const auto& sources = order_.sources();
@@ -104,13 +105,16 @@ void FillTarget::cancel_requests_to_hung_sources() {
     const auto duration = slice_durations_.find(source.replica_id());
     return duration != slice_durations_.end() && duration->second < kMaxFastSliceDuration;
   });
+  const bool has_untried_source = std::any_of(
+      sources.begin() + count_preferred_sources(), sources.end(),
+      [this](const auto& source) { return !requested_source_ids_.contains(source.replica_id()); });
   for (auto next = passes_.begin(); next != passes_.end() && !sources.empty();) {
     const auto pass = next++;
     if (pass->request == nullptr) continue;
     const bool is_listed =
         std::ranges::count(sources, pass->source.replica_id(), &proto::Member::replica_id) != 0;
     const bool is_hung =
-        has_fast_source &&
+        (has_fast_source || has_untried_source) &&
         now - pass->silence_start_time >= kMinSilenceTimeout * (1 << pass->cancellation_count);
     if (is_listed && !is_hung) continue;
     if (is_hung) ++pass->cancellation_count;
@@ -268,6 +272,7 @@ void FillTarget::request_slice(PassIterator pass) {
       pass->is_repair_only ? SequenceSet(Sequence(1), kMaxSequence)
                            : replica_.get_coverage().get_run(chunks.get_begin()).sequences);
   *request.mutable_damaged_blocks() = encode_intervals(find_damaged_blocks(*pass));
+  requested_source_ids_.insert(pass->source.replica_id());
   pass->silence_start_time = host_.loop.get_time();
   pass->request = std::make_unique<Lifetime>();
   host_.share_channel(pass->source, rpc::TrafficClass::kCopy)

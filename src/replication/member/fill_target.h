@@ -100,6 +100,7 @@ class FillTarget {
   Instant damage_retry_time_ = Instant::min();
   std::list<Pass> passes_;
   std::map<uint64_t, Duration> slice_durations_;  // Of each source's last one with data, by its id.
+  std::set<uint64_t> requested_source_ids_;
   bool is_pass_scheduled_ = false;
   uint64_t started_pass_count_ = 0;
   FillTotals totals_;

@@ -112,6 +112,18 @@ TEST_P(FillTest, SlicesOfASilentSourceMoveAlthoughTheOrderListsIt) {
   EXPECT_EQ(target->get_coverage().get_complete_through(), kOrderedSequence);
 }
 
+TEST_P(FillTest, SlicesOfTheOnlyPreferredSourceMoveIfItIsSilent) {
+  for (ChunkIndex chunk; chunk < ChunkIndex(8); ++chunk)
+    write_to_sources(get_first_block(chunk), kMaxTransferBlocks);
+  order.set_preferred_source_count(1);
+  source_delays[0] = 1h;
+  for (int heartbeat_count = 0; heartbeat_count < 10; ++heartbeat_count) {
+    fill->set_order(order, proto::ROLE_FULL);
+    scheduler.run_for(1s);
+  }
+  EXPECT_GT(fill->get_totals().byte_count, 0);
+}
+
 TEST_P(FillTest, CopyOfZeroedRangesCountsAsProgress) {
   const BlockRun run{BlockIndex(), kBlocksPerChunk, kOrderedSequence, true};
   for (Replica* source : sources) {
