@@ -124,7 +124,8 @@ class HandshakeThread::Handshake final : private Reactor::DescriptorHandler {
     const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
     connection_.peer = get_certificate_identity(certificate);
     if (request_.expected_peer_name && *request_.expected_peer_name != connection_.peer.name) {
-      fail(make_certificate_error(
+      fail(make_typed_error(
+          absl::StatusCode::kUnavailable, kUnexpectedPeer,
           fmt::format(R"(the peer's certificate names "{}", but "{}" was expected)",
                       connection_.peer.name, *request_.expected_peer_name)));
       return;

@@ -158,7 +158,7 @@ TEST_F(NetworkTest, SendsNothingToPeerWithWrongName) {
   client.attach_stream(client_network->connect(listener->get_address(), "other"));
   client.write_text("request");
   EXPECT_THAT(wait_for_close(client), HasSubstr(R"(names "server", but "other" was expected)"));
-  EXPECT_TRUE(has_reason(client.close_status, kCertificateRejected));
+  EXPECT_TRUE(has_reason(client.close_status, kUnexpectedPeer));
   wait_for_close(server);
   EXPECT_EQ(server.input, "");
 }

@@ -22,9 +22,10 @@ bool is_ephemeral_port_of(std::string_view listen_address, std::string_view addr
          address.starts_with(listen_address.substr(0, listen_address.size() - 1));
 }
 
-// True if the failure of a call shows that the address has no daemon of the called host.
+// True if the failure of a call shows that the address has no daemon of the called host. An
+// expired or revoked certificate does not: its daemon may still serve guests.
 bool is_address_vacant(const absl::Status& status) {
-  return has_reason(status, kConnectionRefused) || has_reason(status, kCertificateRejected);
+  return has_reason(status, kConnectionRefused) || has_reason(status, kUnexpectedPeer);
 }
 
 }  // namespace

@@ -113,7 +113,7 @@ absl::StatusOr<ProbeResults> probe_daemons(const AuthorityDirectory& authority,
       channels.back().call_raw(
           {.id = rpc::kKeepaliveMethodId, .name = "ping"}, {}, kProbeTimeout,
           [&, daemon](const absl::Status& status, rpc::Payload) {
-            if (has_reason(status, kCertificateRejected)) {
+            if (has_reason(status, kCertificateRejected) || has_reason(status, kUnexpectedPeer)) {
               results.certificate_errors.emplace_back(status.message());
             } else if (!status.ok()) {
               results.unreachable_daemons.push_back({daemon->first, daemon->second, status});

@@ -1,9 +1,13 @@
 """A second daemon with host0's name and certificate, but its own address and directories."""
 
 import re
+import ssl
 import subprocess
+import tomllib
 from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from threading import Thread
 
 import pytest
 
@@ -82,6 +86,29 @@ def test_copy_of_the_disks_of_a_silent_host_is_refused(cluster):
     with run_duplicate_daemon(cluster, extra_directories=[copy]) as output:
         cluster.resume("host0")
         assert "a daemon may still run there" in output
+
+
+def test_copy_of_the_disks_of_a_host_with_an_expired_certificate_is_refused(cluster, tmp_path):
+    """A TLS server stands in for the host, which would not start with that certificate."""
+    create_filled_guest(cluster, MIB).volume.run("detach")
+    config = tomllib.loads(Path(cluster.get_processes()["host0"]["config_path"]).read_text())
+    address, port = config["listen_address"].split(":")
+    cluster.kill("host0")
+    certificates = cluster.directory / "certificates"
+    run_tool("openssl", "pkey", "-in", certificates / "host0.key", "-pubout",
+             "-out", tmp_path / "host0.pub")
+    run_tool("openssl", "x509", "-new", "-subj", "/CN=host0", "-days", "-1",
+             "-force_pubkey", tmp_path / "host0.pub", "-CA", certificates / "ca.crt",
+             "-CAkey", certificates / "ca.key", "-out", tmp_path / "expired.crt")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "expired.crt", certificates / "host0.key")
+    with HTTPServer((address, int(port)), BaseHTTPRequestHandler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        Thread(target=server.serve_forever, daemon=True).start()
+        with run_duplicate_daemon(
+                cluster, extra_directories=[cluster.get_data_directory("host0")]) as output:
+            server.shutdown()
+            assert "a daemon may still run there" in output
 
 
 def test_duplicate_with_the_directory_of_another_host_is_refused(cluster):
