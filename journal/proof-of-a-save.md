@@ -42,13 +42,7 @@ The tester's five scripts for memory snapshots now end in a refusal. The watcher
 Rejected by reasoning, because each would refuse valid saves: for L147, recording the fixed id in `record`, which may run during a save whose image has no id;
 for L146 (b), a new id without the delay, which races with a save that directly follows a suspend. That race remains for a save that begins just as the delay ends.
 
-## What remains
+## Later
 
-libvirt has no counter of snapshots, so the watcher samples. It misses one if a single stall of under 5 s spans the whole snapshot, a write and the start of a save.
-The snapshot's image is then as acceptable as the save's.
-The same holds if the stall ends in a pause that a save follows within 2.5 s.
-
-L146 (a) is open, with an expected-failure test: a gap of under 5 s is ignored after the watcher's own `virsh metadata`, so a second snapshot in a stall at that point shares the id of a later save.
-Counting that gap would replace the id again after each slow `virsh`, perhaps without end. The untried fix is to keep polling while another process writes the metadata.
-
-L147 remains if the upgraded instance does not stop on its host: after a forced detach, a failure of the host, or a migration whose destination never writes.
+The sampling left L146 open and caused G220, and [the status history](status-history.md) has replaced it. A stall now refuses a save only if it lasts until 5 s after its end.
+The rest of L147 [is fixed too](bugs/L127-L147-writes-with-a-saved-id.md).

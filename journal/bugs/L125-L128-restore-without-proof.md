@@ -15,7 +15,7 @@
 **Fix.** A restore [needs proof of a save](../proof-of-a-save.md), which also covers a killed watcher and a failed host. For L127, an attach without a domain refuses the attachment
 of a stopped one, or replaces it with `--force`. A start no longer adopts one whose client disconnects during the start, which the tester found by reading.
 
-**What remains.** A client that opens the leftover attachment's socket without `volume attach` still writes with its id.
+**Later.** The leftover attachment's sockets [admit no client](L127-L147-writes-with-a-saved-id.md).
 
 **Tests.** In `tests/qemu/test_libvirt_instances.py`: `test_memory_snapshot_that_the_hook_has_missed_is_not_restored`, `test_only_the_save_after_a_restart_of_the_hook_is_restored`,
 `test_save_after_a_takeover_is_restored_on_another_host`, `test_save_that_etcd_has_not_recorded_is_restored` and `test_save_is_not_restored_after_a_forced_attach_on_its_host_has_written`.

@@ -15,4 +15,4 @@ the old volume. Reporting a fence that has not happened would be [L90](L90-last-
 
 **Cost:** that retype, which was undocumented and worked without a fault, now ends with `migration_status=error`.
 
-**Tests:** `test_migration_between_backends_is_refused_before_the_swap`, `test_swap_outlasts_an_outage_after_the_pivot`.
+**Tests:** `test_migration_between_backends_is_refused_before_the_swap`, `test_swap_outlasts_an_outage_after_the_pivot`. For the limit, `test_mapping_names_the_new_volume_after_the_pivot` is expected to fail.

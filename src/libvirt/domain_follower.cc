@@ -9,6 +9,7 @@
 #include "libvirt/domain_metadata.h"
 #include "libvirt/guest_exit.h"
 #include "libvirt/parallel_volumes.h"
+#include "metadata/writer_ids.h"
 
 namespace remora::libvirt {
 namespace {
@@ -69,6 +70,26 @@ std::string format_linked_metadata(const LibvirtLinks& links) {
       writer_ids[volume] = *writer_id;
   }
   return format_metadata(ids, writer_ids, links.get_memory_snapshot_id());
+}
+
+// Call it once the metadata has a `memory_snapshot_id`, so that no later save lacks one.
+absl::Status record_upgrade(const StartedDomain& started, const AttachmentIds& ids) {
+  if (!started.links.has_upgrade_mark() || started.links.get_memory_snapshot_id() == 0)
+    return absl::OkStatus();
+  const auto record_volume = [&](PlacementClient& client,
+                                 const std::string& volume) -> absl::Status {
+    const auto attachments = list_attachments(client, volume);
+    if (!attachments.ok())
+      return absl::IsNotFound(attachments.status()) ? absl::OkStatus() : attachments.status();
+    const auto& owner = attachments->owner();
+    if (!is_attachment(owner, ids.at(volume)) || owner.memory_snapshot_id() != 0)
+      return absl::OkStatus();
+    REMORA_RETURN_IF_ERROR(record_memory_snapshot_id(
+        client, volume, started.host, started.domain.uuid, metadata::kUnprovenSaveId));
+    // A daemon of version 0.5.0 ignores the id, so the next listing decides.
+    return absl::UnavailableError(fmt::format("volume {} has no memory_snapshot_id yet", volume));
+  };
+  return run_for_each_volume(started.cluster_directory, started.domain.volumes, record_volume);
 }
 
 }  // namespace
@@ -177,7 +198,11 @@ absl::Status follow_domain_start(const StartedDomain& started) {
     return read_status;
   };
   REMORA_RETURN_IF_ERROR(retry_until_exit(qemu, write_writer_ids));
-  return retry_until_exit(qemu, [&] { return exclude_migration_source(started); });
+  return retry_until_exit(qemu, [&] {
+    absl::Status status = exclude_migration_source(started);
+    status.Update(record_upgrade(started, ids));
+    return status;
+  });
 }
 
 }  // namespace remora::libvirt

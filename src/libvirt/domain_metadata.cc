@@ -107,12 +107,17 @@ AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_di
 }
 
 std::set<uint64_t> list_saved_writer_ids(const std::filesystem::path& cluster_directory,
-                                         const LibvirtDomain& domain, const std::string& volume) {
+                                         const LibvirtDomain& domain, const std::string& volume,
+                                         const proto::VolumeAttachments& attachments) {
   if (!domain.attachment_ids.contains(volume)) return {};
   const uint64_t attachment_id = domain.attachment_ids.at(volume);
   const uint64_t writer_id = metadata::get_writer_id(attachment_id, domain.memory_snapshot_id);
-  if (!has_local_save_proof(cluster_directory, volume, writer_id)) return {writer_id};
-  return {writer_id, attachment_id};
+  // The local proof is read last, because its device may hang.
+  if (check_saved_state_is_current(domain, volume, attachments, {writer_id}).ok() ||
+      !has_local_save_proof(cluster_directory, volume, writer_id))
+    return {writer_id};
+  return {writer_id, attachment_id,
+          metadata::get_writer_id(attachment_id, metadata::kUnprovenSaveId)};
 }
 
 absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,
@@ -150,7 +155,9 @@ absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std
   }
   if (get_last_write_id(attachments) == domain.previous_writer_ids.at(volume))
     return absl::OkStatus();
-  if (has_id && writer_id == id) return make_unproven_save_error(domain, volume);
+  if (has_id &&
+      (writer_id == id || writer_id == metadata::get_writer_id(id, metadata::kUnprovenSaveId)))
+    return make_unproven_save_error(domain, volume);
   return make_restore_error(fmt::format(
       "the saved state of domain {} is older than volume {}: last_writer_id={:#x} differs from "
       "attachment_id={:#x}, so another instance has written, or this one after a memory snapshot",

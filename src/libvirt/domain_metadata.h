@@ -22,7 +22,8 @@ AttachmentIds read_sender_attachment_ids(const std::filesystem::path& cluster_di
 // Returns the last writers of `volume` whose writes all precede the saved state that `domain` is
 // from. See metadata::get_writer_id().
 std::set<uint64_t> list_saved_writer_ids(const std::filesystem::path& cluster_directory,
-                                         const LibvirtDomain& domain, const std::string& volume);
+                                         const LibvirtDomain& domain, const std::string& volume,
+                                         const proto::VolumeAttachments& attachments);
 // Fails if the volume may have been written since that state.
 absl::Status check_saved_state_is_current(const LibvirtDomain& domain, const std::string& volume,
                                           const proto::VolumeAttachments& attachments,

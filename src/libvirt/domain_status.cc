@@ -7,6 +7,7 @@
 #include <pugixml.hpp>
 
 #include "base/status_macros.h"
+#include "libvirt/libvirt_xml.h"
 #include "metadata/names.h"
 #include "os/files.h"
 
@@ -64,12 +65,13 @@ absl::StatusOr<DomainStatus> parse_domain_status(const std::string& status_xml) 
     return absl::InvalidArgumentError("expected XML with the root element <domstatus>");
   const pugi::xml_node status = document.child("domstatus");
   const pugi::xml_node job = status.child("job");
+  const std::string id_query = fmt::format(
+      "domain/metadata/*[namespace-uri()='{}']/*/@memory_snapshot_id", kMetadataNamespace);
   return DomainStatus{
       .incoming_phase = get_incoming_phase(status),
       .outgoing = {get_outgoing_phase(status), job.attribute("asyncStarted").as_ullong()},
       .job = get_job(job),
-      .is_unpaused = has_value(status, "state", {"running"}) &&
-                     has_value(status, "reason", {"unpaused"}) && get_job(job) == DomainJob::kNone};
+      .memory_snapshot_id = status.select_node(id_query.c_str()).attribute().as_ullong()};
 }
 
 absl::Status log_kill_reason(const std::string& domain_name, const std::string& volume,

@@ -24,7 +24,7 @@ struct DomainStatus {
   IncomingPhase incoming_phase;
   OutgoingStatus outgoing;
   DomainJob job = DomainJob::kNone;
-  bool is_unpaused = false;  // It runs without a job after a pause, as after a memory snapshot.
+  uint64_t memory_snapshot_id = 0;  // In the live XML's metadata.
 };
 
 std::string get_status_path(const std::string& pid_directory, const std::string& domain_name);

@@ -57,6 +57,17 @@ absl::StatusOr<proto::VolumeAttachments> list_attachments(PlacementClient& clien
   return client.call_idempotent(rpc::kListAttachments, request);
 }
 
+absl::Status record_memory_snapshot_id(PlacementClient& client, const std::string& volume,
+                                       const std::string& host, const std::string& domain_uuid,
+                                       uint64_t id) {
+  proto::AttachVolumeRequest request;
+  request.set_name(volume);
+  request.set_host(host);
+  request.mutable_vm()->set_uuid(domain_uuid);
+  request.mutable_vm()->set_memory_snapshot_id(id);
+  return client.call_once(rpc::kAttachVolume, request).status();
+}
+
 absl::Status end_attachment(PlacementClient& client, const std::string& volume,
                             const std::string& host, uint64_t attachment_id,
                             const std::string& domain_uuid) {
@@ -187,12 +198,7 @@ absl::Status GuestExit::record_save(PlacementClient& client, const std::string& 
   const Entry& owner = states_.at(volume).attachments->owner();
   if (saved_snapshot_id_ == 0 || owner.memory_snapshot_id() == saved_snapshot_id_)
     return absl::OkStatus();
-  proto::AttachVolumeRequest request;
-  request.set_name(volume);
-  request.set_host(host_);
-  request.mutable_vm()->set_uuid(domain_uuid_);
-  request.mutable_vm()->set_memory_snapshot_id(saved_snapshot_id_);
-  return client.call_once(rpc::kAttachVolume, request).status();
+  return record_memory_snapshot_id(client, volume, host_, domain_uuid_, saved_snapshot_id_);
 }
 
 absl::StatusOr<bool> GuestExit::pass_to_vm_host(PlacementClient& client,

@@ -28,6 +28,10 @@ absl::Status complete_migration(PlacementClient& client, const std::string& volu
 // Aborts the migration to `attachment_id`. Does nothing if that attachment has ended.
 absl::Status cancel_migration(PlacementClient& client, const std::string& volume,
                               uint64_t attachment_id);
+// Records the id in the domain's attachment on `host`, which then names the volume's last writer.
+absl::Status record_memory_snapshot_id(PlacementClient& client, const std::string& volume,
+                                       const std::string& host, const std::string& domain_uuid,
+                                       uint64_t id);
 // Leaves any other attachment alone. `domain_uuid` authorizes a detach from another host.
 absl::Status end_attachment(PlacementClient& client, const std::string& volume,
                             const std::string& host, uint64_t attachment_id,

@@ -148,8 +148,8 @@ absl::StatusOr<bool> change_running_domain(const fs::path& cluster_directory,
                                            VolumeChange change_volume) {
   closefrom(STDERR_FILENO + 1);  // The monitor must not hold a lock or pipe of the caller.
   REMORA_ASSIGN_OR_RETURN(const VirshProxy virsh, VirshProxy::start(arguments.pid_directory));
-  REMORA_ASSIGN_OR_RETURN(const VirshProxy watcher_virsh,
-                          VirshProxy::start(arguments.pid_directory));
+  std::optional<VirshProxy> watcher_virsh;
+  REMORA_ASSIGN_OR_RETURN(watcher_virsh, VirshProxy::start(arguments.pid_directory));
   // If this process still runs under the lock, the XML, which is read later, is of its instance.
   const std::string pid_path = get_pid_path(arguments.pid_directory, arguments.domain_name);
   REMORA_ASSIGN_OR_RETURN(const std::optional<Process> qemu, Process::find(pid_path));
@@ -169,15 +169,18 @@ absl::StatusOr<bool> change_running_domain(const fs::path& cluster_directory,
   const StartedDomain started{cluster_directory, host, domain, links, *qemu, virsh};
   REMORA_RETURN_IF_ERROR(run_with_lock(started, arguments, change_volume));
   const std::string status_path = get_status_path(arguments.pid_directory, domain.name);
-  REMORA_ASSIGN_OR_RETURN(const bool has_new_id, assign_memory_snapshot_id(links, status_path));
+  if (links.get_memory_snapshot_id() == 0) REMORA_RETURN_IF_ERROR(links.mark_upgrade());
+  const StartedDomain watched{cluster_directory, host, domain, links, *qemu, *watcher_virsh};
+  REMORA_ASSIGN_OR_RETURN(const bool needs_watcher,
+                          assign_memory_snapshot_id(watched, status_path));
+  if (needs_watcher) REMORA_RETURN_IF_ERROR(start_snapshot_watcher(watched));
+  watcher_virsh.reset();  // The monitor must not keep that proxy and its queue.
   // Outside the lock, because `virsh` blocks while libvirt runs `release`.
   REMORA_RETURN_IF_ERROR(retry_transient_errors(get_retry_deadline(), [&] {
     REMORA_RETURN_IF_ERROR(load_previous_writer_ids(started));
     return write_metadata(started);
   }));
   REMORA_RETURN_IF_ERROR(run_with_lock(started, arguments, start_missing_monitor));
-  REMORA_RETURN_IF_ERROR(start_snapshot_watcher(
-      {cluster_directory, host, domain, links, *qemu, watcher_virsh}, status_path, has_new_id));
   return true;
 }
 

@@ -39,8 +39,6 @@ constexpr Duration kTakeoverTimeout = 10s;
 constexpr Duration kFollowerStartDelay = 150ms;
 // How long the hook waits for a data device to store the proof of a save, after the release.
 constexpr int kLocalProofTimeoutMs = 5000;
-// Recorded instead of a save's id, so that no image without an id matches the last writer.
-constexpr uint64_t kUnprovenSaveId = ~uint64_t{0};
 
 absl::Status check_saved_domain(const fs::path& cluster_directory, const LibvirtDomain& domain,
                                 const LibvirtLinks& links, Duration start_timeout) {
@@ -50,7 +48,8 @@ absl::Status check_saved_domain(const fs::path& cluster_directory, const Libvirt
   const auto check_volume = [&](PlacementClient& client,
                                 const std::string& volume) -> absl::Status {
     REMORA_ASSIGN_OR_RETURN(const auto attachments, list_attachments(client, volume));
-    const auto saved_writer_ids = list_saved_writer_ids(cluster_directory, domain, volume);
+    const auto saved_writer_ids =
+        list_saved_writer_ids(cluster_directory, domain, volume, attachments);
     writers.at(volume) = saved_writer_ids;
     writers.at(volume).insert(attachments.last_writer_id());
     return check_saved_state_is_current(domain, volume, attachments, saved_writer_ids);
@@ -183,7 +182,7 @@ absl::Status release_domain(const fs::path& cluster_directory, const LibvirtDoma
   }
   GuestExit guest_exit(cluster_directory, *host, domain.uuid);
   if (!is_saved) {
-    if (may_have_old_image) guest_exit.set_saved_snapshot_id(kUnprovenSaveId);
+    if (may_have_old_image) guest_exit.set_saved_snapshot_id(metadata::kUnprovenSaveId);
     return release_claimed_volumes(std::move(guest_exit), links, volumes);
   }
   guest_exit.set_saved_snapshot_id(domain.memory_snapshot_id);
@@ -236,8 +235,12 @@ absl::Status start_background_processes(const fs::path& cluster_directory,
           : restart_storage_watcher(domain, links, qemu.process, *proxies.watcher));
   proxies.watcher.reset();
   const std::string status_path = get_status_path(arguments.pid_directory, domain.name);
-  REMORA_ASSIGN_OR_RETURN(const bool has_new_id, assign_memory_snapshot_id(links, status_path));
-  if (has_new_id && arguments.operation == "record") REMORA_RETURN_IF_ERROR(links.mark_upgrade());
+  if (arguments.operation == "record" && links.get_memory_snapshot_id() == 0)
+    REMORA_RETURN_IF_ERROR(links.mark_upgrade());
+  const StartedDomain watched{cluster_directory, host, domain, links, qemu.process,
+                              *proxies.snapshots};
+  REMORA_ASSIGN_OR_RETURN(const bool needs_watcher,
+                          assign_memory_snapshot_id(watched, status_path));
   REMORA_RETURN_IF_ERROR(start_background_process([&] {
     follow_domain_start({cluster_directory, host, domain, links, qemu.process, *proxies.follower})
         .IgnoreError();
@@ -245,9 +248,7 @@ absl::Status start_background_processes(const fs::path& cluster_directory,
   proxies.follower.reset();
   // A domain that is saved before the follower has set its metadata needs the restore override.
   if (!qemu.is_incoming) std::this_thread::sleep_for(kFollowerStartDelay);
-  REMORA_RETURN_IF_ERROR(start_snapshot_watcher(
-      {cluster_directory, host, domain, links, qemu.process, *proxies.snapshots}, status_path,
-      has_new_id));
+  if (needs_watcher) REMORA_RETURN_IF_ERROR(start_snapshot_watcher(watched));
   proxies.snapshots.reset();
   return start_domain_monitor(domain, links, status_path, qemu.process, *proxies.monitor);
 }

@@ -242,6 +242,10 @@ uint64_t LibvirtLinks::get_memory_snapshot_id() const {
   return parse_attachment_id(read_file(get_snapshot_id_path()).value_or(""));
 }
 
+bool LibvirtLinks::is_save_proof_locked() const {
+  return !wait_until_unlocked(get_save_proof_path(), 0s).ok();
+}
+
 absl::StatusOr<std::optional<FileDescriptor>> LibvirtLinks::try_lock_save_proof() const {
   REMORA_ASSIGN_OR_RETURN(auto file,
                           open_file(get_save_proof_path(), O_WRONLY | O_CREAT | O_TRUNC));
@@ -269,6 +273,8 @@ bool LibvirtLinks::take_save_proof(uint64_t snapshot_id) const {
 absl::Status LibvirtLinks::mark_upgrade() const {
   return replace_file(get_upgrade_mark_path(), "", 0600);
 }
+
+bool LibvirtLinks::has_upgrade_mark() const { return fs::exists(get_upgrade_mark_path()); }
 
 bool LibvirtLinks::remove_upgrade_mark() const { return fs::remove(get_upgrade_mark_path()); }
 

@@ -92,6 +92,7 @@ class LibvirtLinks {
   // See snapshot_watcher.h. The id is zero unless it was set.
   absl::Status set_memory_snapshot_id(uint64_t id) const;
   uint64_t get_memory_snapshot_id() const;
+  bool is_save_proof_locked() const;
   // For the watcher. Returns nothing if another one has the lock.
   absl::StatusOr<std::optional<FileDescriptor>> try_lock_save_proof() const;
   absl::Status write_save_proof(const FileDescriptor& file, uint64_t snapshot_id) const;
@@ -100,6 +101,7 @@ class LibvirtLinks {
   bool take_save_proof(uint64_t snapshot_id) const;
   // For an instance that has run without an id. The removal returns whether the mark existed.
   absl::Status mark_upgrade() const;
+  bool has_upgrade_mark() const;
   bool remove_upgrade_mark() const;
 
   enum class IncomingMark : uint8_t { kAbsent, kWithSource, kWithoutSource };

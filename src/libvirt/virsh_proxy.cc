@@ -62,9 +62,28 @@ absl::StatusOr<std::string> serve_process_request(const std::string& request) {
   return fmt::format("{:d}{}", command_line.is_incoming, command_line.pid);
 }
 
-// A request is a UUID and any metadata element, "/" and a request for a file, or "?" and one for a
-// process. A reply is "-", or "+" and the output.
+// `request` is DOMAIN_NAME/QEMU_PID to open `history`, or empty for its next version, if any.
+absl::StatusOr<std::string> serve_history_request(const std::string& request,
+                                                  const std::string& pid_directory,
+                                                  const FileDescriptor& socket,
+                                                  std::optional<StatusHistory>& history) {
+  if (request.empty() && history) {
+    REMORA_ASSIGN_OR_RETURN(const auto version, history->read_version(socket.get()));
+    return version ? std::string(reinterpret_cast<const char*>(&*version), sizeof *version) : "";
+  }
+  const std::pair<std::string, std::string> fields = absl::StrSplit(request, '/');
+  pid_t qemu_pid = 0;
+  if (!absl::SimpleAtoi(fields.second, &qemu_pid))
+    return absl::InvalidArgumentError("request is not DOMAIN_NAME/QEMU_PID");
+  REMORA_ASSIGN_OR_RETURN(
+      history, StatusHistory::open(get_status_path(pid_directory, fields.first), qemu_pid));
+  return "";
+}
+
+// A request is a UUID and any metadata element, "/" and a request for a file, "?" and one for a
+// process, or "!" and one for the status history. A reply is "-", or "+" and the output.
 void serve_requests(const FileDescriptor& socket, const std::string& pid_directory) {
+  std::optional<StatusHistory> history;
   while (true) {
     const std::string request = receive_message(socket);
     if (request.starts_with('/')) {
@@ -73,6 +92,10 @@ void serve_requests(const FileDescriptor& socket, const std::string& pid_directo
     }
     if (request.starts_with('?')) {
       send_reply(socket, serve_process_request(request.substr(1)));
+      continue;
+    }
+    if (request.starts_with('!')) {
+      send_reply(socket, serve_history_request(request.substr(1), pid_directory, socket, history));
       continue;
     }
     const std::string uuid = request.substr(0, request.find('<'));
@@ -120,6 +143,22 @@ absl::StatusOr<DomainStatus> VirshProxy::get_domain_status(const std::string& do
   DomainStatus status{};
   reply->copy(reinterpret_cast<char*>(&status), sizeof status);
   return status;
+}
+
+absl::Status VirshProxy::open_status_history(const std::string& domain_name, pid_t qemu_pid) const {
+  if (send_request(fmt::format("!{}/{}", domain_name, qemu_pid)).ok()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("cannot watch libvirt's status file of domain {}: fanotify requires "
+                  "CAP_SYS_ADMIN, and one of fs.fanotify.max_user_groups for each domain",
+                  domain_name));
+}
+
+absl::StatusOr<std::optional<StatusVersion>> VirshProxy::read_status_version() const {
+  REMORA_ASSIGN_OR_RETURN(const std::string reply, send_request("!"));
+  if (reply.empty()) return std::nullopt;
+  StatusVersion version;
+  reply.copy(reinterpret_cast<char*>(&version), sizeof version);
+  return version;
 }
 
 absl::Status VirshProxy::log_kill_reason(const std::string& domain_name, const std::string& volume,

@@ -6,13 +6,14 @@
 
 #include "libvirt/domain_status.h"
 #include "libvirt/qemu_command_line.h"
+#include "libvirt/status_history.h"
 #include "os/file_descriptor.h"
 
 namespace remora::libvirt {
 
-// Runs two fixed virsh commands, and the functions of domain_status.h and qemu_command_line.h, in a
-// process that keeps root after the hook has dropped it. That process exits once every copy of this
-// object is destroyed.
+// Runs two fixed virsh commands, and the functions of domain_status.h, status_history.h and
+// qemu_command_line.h, in a process that keeps root after the hook has dropped it. That process
+// exits once every copy of this object is destroyed.
 //
 // The commands block while libvirt runs a hook. Only one process at a time may send requests.
 class VirshProxy {
@@ -25,6 +26,9 @@ class VirshProxy {
   // Sets the element of kMetadataNamespace in the live XML.
   absl::Status set_metadata(const std::string& uuid, const std::string& element) const;
   absl::StatusOr<DomainStatus> get_domain_status(const std::string& domain_name) const;
+  // The proxy has one StatusHistory.
+  absl::Status open_status_history(const std::string& domain_name, pid_t qemu_pid) const;
+  absl::StatusOr<std::optional<StatusVersion>> read_status_version() const;
   absl::Status log_kill_reason(const std::string& domain_name, const std::string& volume,
                                KillReason reason) const;
   absl::StatusOr<QemuCommandLine> read_qemu_command_line(const std::string& uuid,

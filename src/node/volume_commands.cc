@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "metadata/unproven_records.h"
 #include "metadata/volume_settings.h"
+#include "metadata/writer_ids.h"
 #include "proto/attachments.pb.h"
 #include "replication/attachment/store_choice.h"
 #include "replication/owner/owner_probe.h"
@@ -55,7 +56,9 @@ StatusCallback record_vm_before(Attachment& attachment, const proto::VirtualMach
     proto::VirtualMachine recorded = owner->get_effective_record().attachment().vm();
     if (recorded.uuid() != vm.uuid())
       return owner->get_closer().record_vm(vm, command, std::move(done));
-    if (vm.memory_snapshot_id() == 0) return done(status);
+    const bool follows_save =
+        vm.memory_snapshot_id() == metadata::kUnprovenSaveId && recorded.memory_snapshot_id() != 0;
+    if (vm.memory_snapshot_id() == 0 || follows_save) return done(status);
     // A repeated attach has no token. With another attachment's id, this one matches no image.
     recorded.set_memory_snapshot_id(vm.memory_snapshot_id());
     owner->get_closer().record_vm(recorded, {}, std::move(done));

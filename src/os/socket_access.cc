@@ -91,6 +91,11 @@ bool has_reserving_process(const std::string& socket_path) {
 
 absl::Status SocketAccess::admit_connection(const std::string& socket_path,
                                             const FileDescriptor& connection) {
+  // The writes would count as the domain's, whose saved state would stay valid.
+  if (is_restricted_ && !is_socket_reserved(socket_path)) {
+    return absl::FailedPreconditionError(
+        "the attachment is of a libvirt domain that does not run; use `remora volume attach`");
+  }
   if (has_privileged_peer(connection.get())) return absl::OkStatus();
   struct stat attributes{};
   if (is_restricted_ || stat(socket_path.c_str(), &attributes) != 0 ||

@@ -20,7 +20,7 @@ bool has_privileged_peer(int connection);
 
 // The pid file need not exist yet.
 absl::Status reserve_socket(const std::string& socket_path, const std::string& pid_path);
-// If the socket still exists, only root and the daemon's user can use it afterwards.
+// If the socket still exists, and is restricted to a domain, it admits no connection afterwards.
 void remove_socket_reservation(const std::string& socket_path);
 // Sets the mode of a socket that a restarted daemon has created again.
 absl::Status restore_socket_reservation(const std::string& socket_path);
@@ -35,7 +35,8 @@ bool has_reserving_process(const std::string& socket_path);
 // connections.
 class SocketAccess {
  public:
-  // From now on, the sockets' group admits no new connection, even before the reservation.
+  // From now on, the sockets' group admits no new connection, and a socket without a reservation
+  // admits none at all.
   void restrict_to_domain() { is_restricted_ = true; }
   // Fails if the process that opened `connection` may not use the socket.
   absl::Status admit_connection(const std::string& socket_path, const FileDescriptor& connection);

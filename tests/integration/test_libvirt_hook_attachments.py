@@ -6,6 +6,7 @@ import threading
 import uuid
 from contextlib import suppress
 
+import nbd
 import pytest
 
 from tests.integration import test_libvirt_hook
@@ -13,6 +14,7 @@ from tests.integration.test_libvirt_hook import BLOCK, Domain, get_hosts
 from tests.integration.test_libvirt_hook_faults import lock_pid_file, restart_placement
 from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
+from tests.support.nbd_handle import NbdHandle
 
 deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
 
@@ -200,3 +202,29 @@ def test_restore_fails_after_a_write_between_its_hooks(deployment, volumes, has_
         assert get_hosts(volumes) == {(None, None)}
     domain.start().stop()
     assert list(domain.link_directory.iterdir()) == []
+
+
+def test_restore_that_etcd_permits_reads_no_data_directory(deployment, volumes):
+    domain = Domain(deployment, "host0", ["data"]).start()
+    domain.write_all()
+    attachment_id = (domain.link_directory / "data/nbd").readlink().stem
+    domain.stop()
+    os.mkfifo(deployment.directory / "host0/data/libvirt-save-data")  # Its open() blocks.
+    domain.run_restore_hook(
+        "<metadata><r:attachments xmlns:r='urn:remora:attachments'><r:attachment volume='data' "
+        f"id='0x{attachment_id}'/></r:attachments></metadata>")
+    domain.start().write_all()
+
+
+def test_socket_that_a_stopped_domain_has_left_admits_no_client(deployment, volumes):
+    domain = Domain(deployment, "host0", ["data"]).start()
+    socket_path = (domain.link_directory / "data/nbd").readlink()
+    domain.disconnect()
+    deployment.terminate("placement0")
+    with pytest.raises(CommandError):
+        domain.run_hook("release")
+    with pytest.raises(nbd.Error):
+        NbdHandle().connect_unix(str(socket_path))
+    assert "domain that does not run" in deployment.read_log("host0")
+    deployment.start("placement0")
+    domain.wait_for_release()

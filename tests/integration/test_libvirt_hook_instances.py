@@ -1,5 +1,6 @@
 """Both instances of a domain run after its migration. The tests write libvirt's status file."""
 
+import os
 import socket
 import subprocess
 import sys
@@ -146,6 +147,12 @@ def test_migration_from_a_libvirt_without_job_ids_is_refused(deployment, volumes
 
 
 def fill_file_system(directory):
+    def count_unlinked_inodes():
+        usage = os.statvfs(directory)
+        return usage.f_files - usage.f_ffree - len([directory, *directory.iterdir()])
+
+    wait_until(lambda: count_unlinked_inodes() == 0,
+               description="the hook to close the replaced status files")
     with pytest.raises(OSError, match="No space left"):
         for index in range(100):
             (directory / f"{index}.fill").write_bytes(bytes(MIB))

@@ -7,6 +7,7 @@ from unittest.mock import MagicMock
 import pytest
 
 from tests.support.fake_openstack import ProcessExecutionError, import_driver
+from tests.support.known_bugs import expect_bug
 
 
 def make_connection_info(volume_type):
@@ -36,6 +37,22 @@ def test_swap_outlasts_an_outage_after_the_pivot():
     assert (change_volume.call_count, delete_attachment.call_count) == (2, 21)
     with pytest.raises(ProcessExecutionError):  # A plain detach still reports its failure.
         driver.volume_driver.disconnect_volume(connection_info, MagicMock())
+
+
+def test_mapping_names_the_new_volume_after_the_pivot():
+    """Nova's manager updates it only after further calls to Cinder, any of which may fail."""
+    module = import_driver("nova_driver")
+    module.block_device.get_volume_id.side_effect = lambda info: info["serial"]
+    mapping = module.objects.BlockDeviceMapping.get_by_volume_and_instance()
+    mapping.volume_id = "old"
+    driver = module.RemoraComputeDriver()
+    driver.volume_driver = module.RemoraVolumeDriver(MagicMock())
+    old_info, new_info = ({**make_connection_info("remora"), "serial": volume_id}
+                          for volume_id in ("old", "new"))
+    driver.swap_volume(None, old_info, new_info, MagicMock(), "vdb", 0)
+    with expect_bug("L87"):
+        assert mapping.volume_id == "new"
+        mapping.save.assert_called()
 
 
 @pytest.mark.parametrize("evacuate", [False, True])

@@ -140,6 +140,11 @@ class LibvirtHost(GuestShell):
     def kill_hook_processes(self) -> None:
         kill_hook_processes(self._directory / "state")
 
+    def wait_for_follower_exit(self) -> None:
+        """The monitor and the snapshot watcher remain, each with its proxy."""
+        wait_until(lambda: list_hook_processes(self._directory / "state"),
+                   lambda process_ids: len(process_ids) == 4, "the hook's follower to exit")
+
     @contextmanager
     def pause_hook_processes(self) -> Iterator[None]:
         def send_signal(signal_number: int) -> None:
@@ -173,8 +178,8 @@ class LibvirtHost(GuestShell):
         subprocess.run([*self._make_nsenter_command(),
                         "mount", "-o", "remount,hidepid=2", "/proc"], check=True)
 
-    def restart_daemon(self) -> None:
-        self._end_process("run/libvirtd.pid", "TERM")
+    def restart_daemon(self, signal_name: str = "TERM") -> None:
+        self._end_process("run/libvirtd.pid", signal_name)
         self.wait_until_ready()
 
     def wait_until_ready(self) -> None:

@@ -61,4 +61,4 @@ for driver in "${@:6}"; do
 done
 
 # As process 1, this shell reaps the QEMU processes. It starts libvirtd again if a test ends it.
-while LIBVIRT_DRIVER_DIR=$directory/drivers libvirtd; do :; done
+while LIBVIRT_DRIVER_DIR=$directory/drivers libvirtd || (($? == 137)); do :; done

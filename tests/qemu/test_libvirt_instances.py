@@ -4,7 +4,6 @@ import os
 import re
 import shutil
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -197,12 +196,8 @@ def list_memory_snapshot_ids(host):
 
 
 def wait_for_new_memory_snapshot_id(host, previous_ids):
-    """The watcher sees no save while it waits for `virsh`, which may repeat another's change."""
     wait_until(lambda: list_memory_snapshot_ids(host) != previous_ids,
                description="the hook's background process to set the metadata")
-    command = [*host.make_command_prefix(), "pgrep", "--exact", "virsh"]
-    wait_until(lambda: subprocess.run(command, stdout=subprocess.DEVNULL).returncode == 1,
-               description="the hook's virsh commands to exit")
 
 
 def test_memory_snapshot_is_not_restored_over_later_writes_of_its_instance(site):
@@ -251,13 +246,15 @@ def test_memory_snapshot_that_the_hook_has_missed_is_not_restored(site, argument
         host.run_virsh("restore", "/run/state")
 
 
-def test_only_the_save_after_a_restart_of_the_hook_is_restored(site):
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_only_the_save_after_a_restart_of_the_hook_is_restored(site, is_suspended):
     host = site.source
     previous_ids = list_memory_snapshot_ids(host)
     host.kill_hook_processes()
     create_memory_snapshot(host, "/run/state")
     write_block(host, "vdb", "later")
-    host.run_domain_command("suspend")  # While it runs, a late poll replaces the id again.
+    if is_suspended:
+        host.run_domain_command("suspend")
     host.record_domain()
     wait_for_new_memory_snapshot_id(host, previous_ids)
     host.run_domain_command("save", "/run/saved")
@@ -268,16 +265,42 @@ def test_only_the_save_after_a_restart_of_the_hook_is_restored(site):
 
 def test_memory_snapshot_during_a_stall_before_a_suspend_is_not_restored(site):
     host = site.source
-    previous_ids = list_memory_snapshot_ids(host)
     with host.pause_hook_processes():
-        time.sleep(0.1)  # The stall must exceed the watcher's kMaxPollGap.
         create_memory_snapshot(host, "/run/state")
         write_block(host, "vdb", "later")
         host.run_domain_command("suspend")
-    wait_for_new_memory_snapshot_id(host, previous_ids)
     host.run_domain_command("save", "/run/saved")
     with pytest.raises(CommandError, match="older than volume vd"):
         host.run_virsh("restore", "/run/state")
+
+
+def test_save_is_restored_after_a_stall_and_a_failed_save(site):
+    host = site.source
+    previous_ids = list_memory_snapshot_ids(host)
+    write_block(host, "vdb", "saved")
+    with host.block_background_process():  # A new id would not reach the image.
+        with host.pause_hook_processes():
+            with pytest.raises(CommandError):
+                host.run_domain_command("save", "/run/absent/state")
+            for command in ("suspend", "resume"):
+                host.run_domain_command(command)
+        assert list_memory_snapshot_ids(host) == previous_ids
+        host.run_domain_command("save", "/run/state")
+    host.run_virsh("restore", "/run/state")
+
+
+def test_save_that_libvirtd_has_not_finished_changes_the_id(site):
+    """Its image may be complete, although the domain resumes."""
+    host = site.source
+    previous_ids = list_memory_snapshot_ids(host)
+    os.mkfifo(host.root_directory / "run/state")
+    with ThreadPoolExecutor() as executor:
+        save = executor.submit(host.run_domain_command, "save", "/run/state")
+        with open(host.root_directory / "run/state", "rb"):
+            host.restart_daemon("KILL")
+        with pytest.raises(CommandError):
+            save.result()
+    wait_for_new_memory_snapshot_id(host, previous_ids)
 
 
 def test_memory_snapshot_during_a_stall_in_the_metadata_write_is_not_restored(site):
@@ -294,9 +317,8 @@ def test_memory_snapshot_during_a_stall_in_the_metadata_write_is_not_restored(si
         create_memory_snapshot(host, "/run/state")
     write_block(host, "vdb", "later")
     host.run_domain_command("save", "/run/saved")
-    with expect_bug("L146", pytest.fail.Exception, is_deterministic=False):
-        with pytest.raises(CommandError, match="older than volume vd"):
-            host.run_virsh("restore", "/run/state")
+    with pytest.raises(CommandError, match="older than volume vd"):
+        host.run_virsh("restore", "/run/state")
 
 
 @pytest.mark.skipif(not os.path.exists("/dev/loop-control"), reason="requires a loop device")
@@ -318,15 +340,38 @@ def test_save_with_a_hung_data_device_releases_its_volumes_and_is_restored(site)
         subprocess.run([*prefix, "fsfreeze", "--unfreeze", data_directory], check=True)
 
 
-def test_memory_snapshot_from_before_an_upgrade_is_not_restored(site):
-    """The hook of version 0.5.0 gives neither the instance nor its images an id."""
+def test_memory_snapshot_without_a_status_file_is_not_restored(site):
+    """The directory fails libvirt's open(), as a file system without free inodes does."""
     host = site.source
-    host.kill_hook_processes()
+    new_status_path = host.root_directory / f"run/libvirt/qemu/{DOMAIN_NAME}.xml.new"
+    wait_until(lambda: subprocess.run(["mkdir", new_status_path]).returncode == 0)
     create_memory_snapshot(host, "/run/state")
+    new_status_path.rmdir()
+    write_block(host, "vdb", "later")
+    host.run_domain_command("save", "/run/saved")
+    with expect_bug("L146", pytest.fail.Exception):
+        with pytest.raises(CommandError, match="older than volume vd"):
+            host.run_virsh("restore", "/run/state")
+
+
+def upgrade_hook(host):
+    """The hook of version 0.5.0 gives neither the instance nor its images an id."""
+    host.kill_hook_processes()
     (id_path,) = (host.root_directory / "run/remora-libvirt").glob(".snapshot-*")
     id_path.unlink()
     host.record_domain()
+    host.wait_for_follower_exit()
+
+
+@pytest.mark.parametrize("is_fenced", [False, True])
+def test_memory_snapshot_from_before_an_upgrade_is_not_restored(site, is_fenced):
+    host = site.source
+    host.kill_hook_processes()
+    create_memory_snapshot(host, "/run/state")
+    upgrade_hook(host)
     write_block(host, "vdb", "later")
+    for volume in site.volumes if is_fenced else []:
+        volume.run("detach", "--force")
     host.run_domain_command("destroy")
     site.wait_for_release(host)
     xml, id_count = re.subn(r" memory_snapshot_id=.\w+.", "",
@@ -336,7 +381,10 @@ def test_memory_snapshot_from_before_an_upgrade_is_not_restored(site):
         host.run_virsh("restore", "/run/state", "--xml", "/dev/stdin", stdin=xml)
 
 
-def test_save_after_a_takeover_is_restored_on_another_host(site):
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_save_after_a_takeover_is_restored_on_another_host(site, is_upgraded):
+    if is_upgraded:
+        upgrade_hook(site.source)
     write_block(site.source, "vdb", "saved")
     site.deployment.reload_host("host0")
     assert read_block(site.source, "vdb") == "saved"
@@ -357,7 +405,10 @@ def save_during_cluster_shutdown(site):
     site.deployment.administrator.wait_for_leader()
 
 
-def test_save_that_etcd_has_not_recorded_is_restored(site):
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_save_that_etcd_has_not_recorded_is_restored(site, is_upgraded):
+    if is_upgraded:
+        upgrade_hook(site.source)
     save_during_cluster_shutdown(site)
     with pytest.raises(CommandError, match="for domain vm, which has stopped"):
         site.volumes[0].attach("host0")

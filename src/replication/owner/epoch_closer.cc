@@ -98,7 +98,9 @@ void EpochCloser::record_vm(const proto::VirtualMachine& vm, const CommandContex
       command,
       [vm](proto::VolumeRecord& record) {
         // A takeover may have recorded the saved instance's last write already.
-        if (record.last_writer_id() == record.attachment().id()) {
+        if (record.last_writer_id() ==
+            metadata::get_writer_id(record.attachment().id(),
+                                    record.attachment().vm().memory_snapshot_id())) {
           record.set_last_writer_id(
               metadata::get_writer_id(record.attachment().id(), vm.memory_snapshot_id()));
         }

@@ -1,0 +1,20 @@
+# The rest of L127 and L147: later writes had the writer id of an image
+
+**Found by** independent model testers, by reading the first fixes.
+
+**Symptom.** `virsh restore` accepted memory that was older than its volume.
+
+| Id | Cause | Fix | Test |
+|---|---|---|---|
+| L127 | Root could open the socket that a stopped domain had left, and write with its attachment's id. | A domain's socket without a reservation admits no client. | `test_socket_that_a_stopped_domain_has_left_admits_no_client` |
+| L147 | An image of 0.5.0 matches the plain attachment id. Only the release replaced that, and a forced detach, a failed host or a migration has none that does. | After `record`, the follower stores `kUnprovenSaveId` in etcd, once the live XML has an id. No later save lacks an id, so none is refused for it. A save's id replaces it. | `test_memory_snapshot_from_before_an_upgrade_is_not_restored`, and the upgraded cases of two tests of valid saves |
+
+**Cost.** One write to etcd for each volume of a domain that runs across the upgrade.
+
+**No fix is possible** if the instance ends before that write. The record and the image are then those that 0.5.0 leaves after a valid save, which must be restored.
+Root can also still write through the socket of a domain that runs, which corrupts that guest with or without a save.
+
+## K31 stays open
+
+A killed background process has no small fix. The usual cause, the end of its control group, would kill a supervisor in that group too. The daemon cannot start
+a replacement, because that needs root. A unit of its own for each domain would be a new service. Meanwhile each effect is a refusal or a wait, which `remora-activate` ends.
