@@ -36,6 +36,7 @@ struct FakeReplica {
   Epoch tail_epoch{2};
   bool is_unconfirmed = false;
   bool commits_before_tail_read = false;
+  std::vector<Write> writes_after_inspection;  // Committed after the next inspection.
 };
 
 // The volume has members on hosts "a" to "d". Those without a replica are missing.
@@ -44,7 +45,7 @@ class SalvageTest : public testing::Test, public ReplicaReader {
   Result<proto::InspectReplicaResponse> inspect_replica(
       const std::string& host, const proto::InspectReplicaRequest& /*request*/) override {
     if (!replicas.contains(host)) return absl::UnavailableError(host + " is down");
-    const FakeReplica& replica = replicas.at(host);
+    FakeReplica& replica = replicas.at(host);
     SequenceSet tail;
     for (const auto& write : replica.tail)
       tail.add(Sequence(write.sequence), Sequence(write.sequence + 1));
@@ -60,6 +61,8 @@ class SalvageTest : public testing::Test, public ReplicaReader {
             .encode();
     *reply.message.mutable_report()->mutable_coverage() = replica.coverage.encode();
     reply.message.set_data_chunks(chunks.encode());
+    for (const auto& write : std::exchange(replica.writes_after_inspection, {}))
+      replica.commit_writes({write});
     return reply;
   }
 
@@ -222,6 +225,16 @@ TEST_F(SalvageTest, SurveysAgainIfAReportedTailIsCommitted) {
   replica.commits_before_tail_read = true;
   EXPECT_EQ(salvage_content(), (Content{{0, 'a'}, {1, 'b'}}));
   EXPECT_TRUE(survey.outdated_chunks.empty());
+}
+
+TEST_F(SalvageTest, WriteBetweenTwoInspectionsOutdatesNoChunk) {
+  FakeReplica& replica = add_replica("a");
+  replica.commit_writes({{1, 0, 'a'}});
+  replica.writes_after_inspection = {{2, kBlocksPerChunk, 'b'}, {3, 1, 'c'}};
+  add_replica("d").commit_writes({{3, 1, 'c'}});
+  EXPECT_EQ(salvage_content(), (Content{{0, 'a'}, {1, 'c'}, {kBlocksPerChunk, 'b'}}));
+  EXPECT_TRUE(survey.outdated_chunks.empty());
+  EXPECT_EQ(check_survey_is_current(*this, survey), absl::OkStatus());
 }
 
 TEST_F(SalvageTest, UsesTheTailOfAClosedEpochOnlyUpToItsEnd) {

@@ -141,6 +141,16 @@ ChunkSet find_outdated_chunks(const SalvageSurvey& survey, std::span<const Survi
   return chunks;
 }
 
+// Adds what the survivors' reports hold up to `survey.end`, and finds the remaining gaps.
+absl::Status merge_reports(ReplicaReader& reader, SalvageSurvey& survey) {
+  for (const Survivor& survivor : survey.survivors) {
+    survey.data_chunks.add(survivor.data_chunks);
+    REMORA_RETURN_IF_ERROR(fetch_tails(reader, survivor, survey));
+  }
+  survey.outdated_chunks = find_outdated_chunks(survey, survey.survivors);
+  return absl::OkStatus();
+}
+
 absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::VolumeRecord record,
                                              Sequence max_end) {
   SalvageSurvey survey{.record = std::move(record)};
@@ -149,7 +159,6 @@ absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::Volum
   for (const proto::Member& member : survey.record.members()) {
     absl::StatusOr<Survivor> survivor = inspect_member(reader, survey.record, member);
     if (survivor.ok()) {
-      survey.data_chunks.add(survivor->data_chunks);
       survey.survivors.push_back(*std::move(survivor));
     } else {
       survey.missing_members.push_back({member, std::string(survivor.status().message())});
@@ -163,10 +172,13 @@ absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::Volum
   survey.end = std::min(find_last_sequence(survey), max_end);
   survey.ancestors = metadata::get_ancestors(survey.record, survey.end.value());
   survey.may_lack_later_writes = may_lack_later_writes(survey);
-  for (const Survivor& survivor : survey.survivors) {
-    REMORA_RETURN_IF_ERROR(fetch_tails(reader, survivor, survey));
+  REMORA_RETURN_IF_ERROR(merge_reports(reader, survey));
+  if (survey.outdated_chunks.empty()) return survey;
+  // An owner may have committed `end` between two reports, so only later ones can prove a gap.
+  for (Survivor& survivor : survey.survivors) {
+    REMORA_ASSIGN_OR_RETURN(survivor, inspect_member(reader, survey.record, survivor.member));
   }
-  survey.outdated_chunks = find_outdated_chunks(survey, survey.survivors);
+  REMORA_RETURN_IF_ERROR(merge_reports(reader, survey));
   return survey;
 }
 
