@@ -63,12 +63,17 @@ SnapshotImage::SnapshotImage(SnapshotAccess& access, const metadata::Ancestors& 
 
 std::unique_ptr<MemberSnapshotReader> SnapshotImage::open_layer(const proto::Ancestor& layer) {
   const auto load_record = [this, layer](ResultCallback<proto::VolumeRecord> done) {
-    const auto sources = access_.find_sources(layer.name().substr(0, layer.name().find('@')),
-                                              VolumeId(layer.volume_id()));
-    lookup_status_ = sources.status();
-    if (!sources.ok()) return done(sources.status());
-    for (const proto::HostRecord& host : sources->hosts()) addresses_[host.name()] = host.address();
-    done(sources->record());
+    auto handle_sources = [this, done = std::move(done)](
+                              const absl::StatusOr<proto::VolumeSources>& sources) mutable {
+      lookup_status_ = sources.status();
+      if (!sources.ok()) return done(sources.status());
+      for (const proto::HostRecord& host : sources->hosts())
+        addresses_[host.name()] = host.address();
+      done(sources->record());
+    };
+    access_.request_sources(layer.name().substr(0, layer.name().find('@')),
+                            VolumeId(layer.volume_id()),
+                            lifetime_.guard(std::move(handle_sources)));
   };
   auto reader = std::make_unique<MemberSnapshotReader>(access_.get_loop(), channels_, "",
                                                        make_snapshot(layer), load_record);
@@ -92,8 +97,7 @@ SnapshotImage::RequestPointer SnapshotImage::start_read(BlockSet::Interval block
   return request;
 }
 
-// A run of the loop includes blocking lookups. It may also include a suspension of the process,
-// which alone must not cause a timeout.
+// A run of the loop may include a suspension of the process, which alone must not cause a timeout.
 absl::Status SnapshotImage::wait_for_request(const Request& request) const {
   Timer timer(access_.get_loop());
   Duration waited{};

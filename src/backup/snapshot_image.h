@@ -20,9 +20,9 @@ class SnapshotAccess {
   // Runs the loop until stop_loop(). An error cancels the read.
   virtual absl::Status run_loop() = 0;
   virtual void stop_loop() = 0;
-  // See proto::VolumeSourcesRequest.
-  virtual absl::StatusOr<proto::VolumeSources> find_sources(const std::string& volume_name,
-                                                            VolumeId volume_id) = 0;
+  // Sends a proto::VolumeSourcesRequest once. Does not block; the loop calls `done`.
+  virtual void request_sources(const std::string& volume_name, VolumeId volume_id,
+                               ResultCallback<proto::VolumeSources> done) = 0;
 };
 
 // The content of a snapshot, read from the members of its volume and of its ancestors. Blocks.
@@ -78,6 +78,7 @@ class SnapshotImage final : public ImageReader {
   absl::Status lookup_status_;                    // Of the last request for a layer's record.
   rpc::HostChannels channels_;
   std::unique_ptr<SnapshotReader> reader_;
+  Lifetime lifetime_;
 };
 
 }  // namespace remora::backup

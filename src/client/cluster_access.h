@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "backup/snapshot_image.h"
 #include "client/placement_client.h"
 
@@ -19,17 +21,24 @@ class ClusterAccess final : public backup::SnapshotAccess {
   Network& get_network() override { return *network_; }
   absl::Status run_loop() override;
   void stop_loop() override { reactor_->stop(); }
+  void request_sources(const std::string& volume_name, VolumeId volume_id,
+                       ResultCallback<proto::VolumeSources> done) override;
+  // Blocks, and repeats the request during an election.
   absl::StatusOr<proto::VolumeSources> find_sources(const std::string& volume_name,
-                                                    VolumeId volume_id) override;
+                                                    VolumeId volume_id);
 
  private:
   ClusterAccess(PlacementClient& client, Command command) : client_(client), command_(command) {}
+
+  proto::VolumeSourcesRequest make_request(const std::string& volume_name,
+                                           VolumeId volume_id) const;
 
   PlacementClient& client_;
   const Command command_;
   std::unique_ptr<Reactor> reactor_;
   std::unique_ptr<Network> network_;
-  std::set<std::string> requested_names_;  // Only the first request for each records an event.
+  std::deque<rpc::Channel> placement_channels_;
+  std::set<std::string> requested_names_;  // Only the first answered request records an event.
 };
 
 }  // namespace remora

@@ -7,7 +7,9 @@
 
 #include "cli/client/host_commands.h"
 #include "cli/client/maintenance_commands.h"
+#include "cli/client/salvage_command.h"
 #include "cli/client/volume_commands.h"
+#include "client/cluster_access.h"
 #include "config/config.h"
 #include "dev/dev_setup.h"
 #include "network/tls_network.h"
@@ -37,6 +39,7 @@ class ClientCommandsTest : public testing::Test {
   }
 
   rpc::Server& get_leader() { return leader_; }
+  std::string get_leader_address() const { return leader_listener_->get_address(); }
   rpc::Server& get_follower() { return follower_; }
 
   template <class Request, class Response>
@@ -94,6 +97,70 @@ proto::ListHostsResponse make_host_list(bool is_draining, uint32_t replica_count
   host.mutable_drain()->mutable_progress()->set_remaining_volume_count(replica_count);
   if (replica_count > 0) host.mutable_drain()->add_stuck_volumes()->set_reason("is attached here");
   return response;
+}
+
+// The leader's server also answers for the volume's only member, which is empty.
+TEST_F(ClientCommandsTest, SalvageKeepsItsCopyAndFailsUnlessItIsRecorded) {
+  proto::VolumeSources sources;
+  sources.mutable_record()->set_size_bytes(kChunkBytes);
+  sources.mutable_record()->add_members()->set_host(kPlacementName);
+  proto::HostRecord& host = *sources.add_hosts();
+  host.set_name(kPlacementName);
+  host.set_address(get_leader_address());
+  reply_as_leader(rpc::kFindSalvageSources, sources);
+  get_follower().add_handler(rpc::kFindSalvageSources, [](const auto&, rpc::Responder responder) {
+    responder.fail(absl::UnavailableError("not the leader"));
+  });
+  proto::InspectReplicaResponse inspection;
+  *inspection.mutable_report()->mutable_coverage() = Coverage(1).encode();
+  reply_as_leader(rpc::kInspectReplica, inspection);
+  proto::FillResponse slice;
+  slice.set_chunk_count(1);
+  reply_as_leader(rpc::kFill, slice);
+  get_leader().add_handler(rpc::kFinishSalvage, [](const auto&, rpc::Responder responder) {
+    responder.fail(absl::ResourceExhaustedError("etcd is full"));
+  });
+  PlacementClient client = connect_client();
+  const TemporaryDirectory output_directory;
+  const std::string path = output_directory.get_path("db.raw");
+  const CommandResult result = salvage_volume(client, {.name = "db", .output_path = path});
+  ASSERT_EQ(result.status(), absl::OkStatus());
+  EXPECT_TRUE(absl::IsResourceExhausted(result->status));
+  EXPECT_THAT(std::string(result->status.message()),
+              HasSubstr("may not be recorded: etcd is full"));
+  EXPECT_EQ(std::filesystem::file_size(path), kChunkBytes);
+}
+
+// The leader answers only after the reader's loop has run during the lookup.
+TEST_F(ClientCommandsTest, SnapshotImageRunsItsLoopDuringALookup) {
+  get_follower().add_handler(rpc::kFindVolumeSources, [](const auto&, rpc::Responder responder) {
+    responder.fail(absl::UnavailableError("not the leader"));
+  });
+  std::atomic<bool> has_request = false;
+  std::optional<rpc::Responder> pending_responder;
+  get_leader().add_handler(rpc::kFindVolumeSources, [&](const auto&, rpc::Responder responder) {
+    pending_responder = std::move(responder);
+    has_request = true;
+  });
+  get_leader().add_handler(rpc::kShowVolume, [&](const auto&, rpc::Responder responder) {
+    std::exchange(pending_responder, {})->fail(absl::NotFoundError("deleted"));
+    responder.reply(proto::VolumeStatus());
+  });
+  PlacementClient client = connect_client();
+  const auto access = ClusterAccess::create(client, std::nullopt).value();
+  Timer timer(access->get_loop());
+  const std::function<void()> release_reply = [&] {
+    if (!has_request) return timer.start(1ms, release_reply);
+    EXPECT_TRUE(client.call_idempotent(rpc::kShowVolume, proto::NamedVolumeRequest()).ok());
+  };
+  release_reply();
+  metadata::Ancestors layers;
+  proto::Ancestor& layer = *layers.Add();
+  layer.set_name("db@s");
+  layer.set_sequence(1);
+  layer.set_size_bytes(kBlockBytes);
+  const backup::SnapshotImage image(*access, layers);
+  EXPECT_TRUE(absl::IsNotFound(image.verify_first_data_block(image.get_all_blocks()).status()));
 }
 
 TEST_F(ClientCommandsTest, IdempotentRequestIsResentUntilALeaderAnswers) {
