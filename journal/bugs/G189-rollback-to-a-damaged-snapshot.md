@@ -24,11 +24,12 @@ An independent model tester of space and snapshots found these three.
 **G207: the snapshot could be deleted during the first pass**, because the record names it only afterwards. The rollback then failed. The placement service now remembers the target from the command's
 first request, and refuses its deletion while the volume has that command's attachment. Refusing every deletion during a transfer was rejected: it would also block retention during an export or a restore.
 A new leader learns the target only from the command's next request. A deletion before that succeeds, and the rollback fails with the volume unchanged. Closing that gap needs a field in the record.
-Test: `OnlyTheTargetCannotBeDeletedWhileARollbackVerifiesIt`.
+Test: `OnlyTheTargetCannotBeDeletedWhileARollbackVerifiesIt`. `NewLeaderKeepsTheTargetThatARollbackVerifies` is an expected failure for the gap.
 
 **G208: a rollback reserved a whole second copy** whenever that fitted, so imports that fitted were refused. It now always reserves what was counted, and holds nothing during the count. A rollback that
 adds blocks discards first, so that it stays within that reservation. That costs another listing of its changed blocks. Test: `RollbackReservesOnlyItsCountedBlocks`.
 
-**G209: a clone's rollback waited for a parent that it did not need**, because the count listed the unchanged, inherited blocks between the changed ones. It now lists the clone's own snapshot first, and the
-ancestors only if a changed block is inherited. That listing still covers a whole range, so it may wait for a more distant ancestor than it needs. One listing per changed range would avoid that,
-but takes sequential round trips for each of a guest's scattered writes. Test: `RollbackOfOwnBlocksNeedsNoParent`.
+**G209: a clone's rollback waited for a parent that it did not need**, because the count listed the unchanged, inherited blocks between the changed ones. It now lists one layer after the other, and
+an ancestor only if no later layer has written some changed block. The first fix listed all ancestors together, and so still waited for a grandparent. One listing per changed range was rejected:
+it takes sequential round trips for each of a guest's scattered writes. The data is read like a guest's, so one read of adjacent changed blocks may still ask an ancestor for those between two inherited ones.
+Tests: `RollbackOfOwnBlocksNeedsNoParent`, `RollbackOfTheParentsBlocksNeedsNoGrandparent`.

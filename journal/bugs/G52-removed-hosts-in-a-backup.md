@@ -12,6 +12,6 @@
 - **Later correction:** the labels lag by seconds, so a recovery with an intact etcd and an older backup still required a host
   that had just been removed. It now also reads the keys in etcd.
 - **Tests:** `test_hosts_removed_since_the_backup_are_not_absent`, `test_recovery_reads_a_host_removal_from_etcd`.
-  `test_host_that_the_previous_release_has_removed_is_not_absent` is an expected failure for the limit.
+  `HostThatWasRemovedSinceTheBackupIsNotAbsent` is an expected failure for the limit.
 
 **Since [wire format 3](../wire-format-3.md),** no program of 0.4.0 joins a cluster, and the tests that ran one are deleted. A backup from before a removal under 0.4.0 still needs `--lost` for that host, because nothing recorded the removal.

@@ -21,3 +21,5 @@
   Tests: `test_block_that_a_salvage_could_not_read_survives_the_deletion`, `UnreadMembersKeepWritesBelowTheEndOfAnIncompleteSalvage`.
 - **G212:** the recovery restored such a clone after the deletion of its parent, and did not say so. `incomplete_volumes` now lists every restored clone
   whose parent is not restored. Its inherited reads still wait. Test: `ReportsACloneWithoutItsParentAsIncomplete`.
+  They do not fail instead, because a rolled-back etcd also lacks a parent, which a recovery then restores. A fix must keep the parent until each member has obeyed the clone's
+  tombstone, which a lost host never does. `ParentOutlivesADeletedCloneThatARecoveryCanRestore` is an expected failure.

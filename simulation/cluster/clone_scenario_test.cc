@@ -126,6 +126,23 @@ class CloneScenarioTest : public IdleClusterFixture {
     EXPECT_TRUE(simulation->run_for(10s));
     return {others.at(0), others.at(1)};
   }
+  // Makes `volume` a clone of itself that has no member on the hosts of the first volume's copies.
+  // Returns the host of one of its full members.
+  const Host& create_distant_clone() {
+    parent = volume;
+    snapshot = create_snapshot(*parent);
+    const auto shares_host = [&] {
+      return std::ranges::any_of(Hosts{owner, first_peer, second_peer}, [&](const Host* host) {
+        return get_role(*host) != proto::ROLE_UNSPECIFIED;
+      });
+    };
+    for (int count = 0; count < 20 && (volume == parent || shares_host()); ++count)
+      volume = &create_clone(*parent, snapshot);
+    EXPECT_FALSE(shares_host());
+    const auto& members = volume->record.members();
+    return cluster->get_host(
+        std::ranges::find(members, proto::ROLE_FULL, &proto::Member::role)->host());
+  }
   void disconnect_etcd() {
     for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(false);
   }
@@ -571,19 +588,7 @@ TEST_P(CloneScenarioTest, InheritedBlocksNeedNoEtcdAfterTheParentHasMoved) {
 
 TEST_P(CloneScenarioTest, RollbackOfOwnBlocksNeedsNoParent) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(12));
-  parent = volume;
-  snapshot = create_snapshot(*parent);
-  const auto shares_host = [&] {
-    return std::ranges::any_of(Hosts{owner, first_peer, second_peer}, [&](const Host* host) {
-      return get_role(*host) != proto::ROLE_UNSPECIFIED;
-    });
-  };
-  for (int count = 0; count < 20 && shares_host(); ++count)
-    volume = &create_clone(*parent, snapshot);
-  ASSERT_FALSE(shares_host());
-  const auto& members = volume->record.members();
-  const Host& host =
-      cluster->get_host(std::ranges::find(members, proto::ROLE_FULL, &proto::Member::role)->host());
+  const Host& host = create_distant_clone();
   ASSERT_TRUE(run_command(Command::kAttach, host));
   const auto write_first_and_last_block = [&] {
     start_write_of_last_sector(host);
@@ -597,6 +602,50 @@ TEST_P(CloneScenarioTest, RollbackOfOwnBlocksNeedsNoParent) {
   simulation->get_transfer_client().roll_back_volume(*volume, target, host.get_name());
   EXPECT_TRUE(cluster->run_until(
       [&] { return cluster->environment.counters["record: rollback finished"] == 1; }, 20s));
+}
+
+TEST_P(CloneScenarioTest, RollbackOfTheParentsBlocksNeedsNoGrandparent) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(12));
+  const Host* host = nullptr;
+  const auto write_first_and_last_block = [&] {
+    if (!run_command(Command::kAttach, *host)) return false;
+    start_write_of_last_sector(*host);
+    return simulation->run_for(1s) && write_block(*host) && run_command(Command::kDetach, *host);
+  };
+  host = &create_distant_clone();
+  ASSERT_TRUE(write_first_and_last_block());
+  host = &create_distant_clone();
+  const proto::Snapshot target = create_snapshot(*volume);
+  ASSERT_TRUE(write_first_and_last_block());
+  for (Host* ancestor_host : {owner, first_peer, second_peer}) ancestor_host->get_process().crash();
+  simulation->get_transfer_client().roll_back_volume(*volume, target, host->get_name());
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return cluster->environment.counters["record: rollback finished"] == 1; }, 20s));
+}
+
+// Known issue G212: nothing protects the parent of a deleted clone whose members keep their writes.
+TEST_P(CloneScenarioTest, ParentOutlivesADeletedCloneThatARecoveryCanRestore) {
+  ASSERT_NO_FATAL_FAILURE(start_clone());
+  ASSERT_TRUE(write_block(*first_peer));
+  ASSERT_TRUE(run_command(Command::kDetach, *first_peer));
+  ASSERT_TRUE(simulation->run_for(5s));
+  MonitoredVolume salvaged(cluster->environment, volume->record);
+  for (const proto::Member& member : volume->record.members())
+    salvaged.record.mutable_missing_proof()->add_awaited_hosts(member.host());
+  Operator& client = simulation->get_operator();
+  client.finish_salvage(salvaged, Sequence(volume->record.last_end()));
+  ASSERT_TRUE(simulation->run_for(1s));
+  client.force_deletion(*volume);
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_EQ(read_entry(*volume).revision, 0);
+  client.send_command(Command::kDelete, *parent, "");
+  ASSERT_TRUE(simulation->run_for(10s));
+  const auto& members = salvaged.record.members();
+  ASSERT_TRUE(std::ranges::any_of(members, [&](const proto::Member& member) {
+    return !cluster->get_host(member.host()).get_device().get_store()->get_replicas().empty();
+  }));
+  const bool has_parent = read_entry(*parent).revision != 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_parent) << "G212", "G212");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CloneScenarioTest, testing::Range<uint64_t>(1, 4));

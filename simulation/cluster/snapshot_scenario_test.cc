@@ -1,5 +1,6 @@
 // Scripted faults around snapshots. SnapshotChecker reports most failures.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "metadata/keys.h"
 #include "metadata/snapshots.h"
@@ -323,6 +324,29 @@ TEST_P(SnapshotScenarioTest, OnlyTheTargetCannotBeDeletedWhileARollbackVerifiesI
   ASSERT_TRUE(cluster->run_until([&] { return transfers.get_pending_count() == 0; }, 20s));
   EXPECT_EQ(cluster->environment.counters["record: rollback finished"], 1);
   EXPECT_TRUE(delete_snapshot(0));
+}
+
+// Known issue G207: only the leader's memory has the target of a rollback that is being verified.
+TEST_P(SnapshotScenarioTest, NewLeaderKeepsTheTargetThatARollbackVerifies) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(5));
+  ASSERT_TRUE(create_snapshot());
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  TransferClient& transfers = simulation->get_transfer_client();
+  transfers.roll_back_volume(*volume, volume->record.snapshots(0), owner->get_name());
+  ASSERT_TRUE(
+      cluster->run_until([&] { return simulation->get_operator().get_pending_count() == 0; }, 5s));
+  owner->get_process().pause();
+  ASSERT_TRUE(simulation->run_for(20ms));
+  ASSERT_FALSE(delete_snapshot(0));
+  transfers.interrupt_transfers(TransferClient::Exit::kKill);  // Its next request is delayed.
+  stop_placement();
+  owner->get_process().resume();
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_NE(volume->record.attachment().transfer_id(), 0);
+  const bool is_deleted = delete_snapshot(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted) << "G207", "G207");
 }
 
 TEST_P(SnapshotScenarioTest, RollbackReservesOnlyItsCountedBlocks) {

@@ -1,6 +1,7 @@
 #include "recovery/rebuild.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/generation.h"
@@ -470,6 +471,25 @@ TEST_F(PartialRebuildTest, UnprovenRecordDeletesNothingAndKeepsItsRank) {
   EXPECT_FALSE(get_record(1).has_missing_proof());
   EXPECT_EQ(get_record(1).members(2).host(), "host4");
   EXPECT_FALSE(has_tombstone(1, 4));
+}
+
+// Known issue G52: version 0.4.0 has deleted the host's record without writing a RemovedHost.
+TEST_F(PartialRebuildTest, HostThatWasRemovedSinceTheBackupIsNotAbsent) {
+  add_replicas(make_record(1, 10));
+  proto::HostRecord host;
+  host.set_name("host9");
+  host.set_address("192.0.2.9:7400");
+  const std::string key = metadata::get_host_key(host.name());
+  backup[key] = {key, metadata::encode_value(host), 2};
+  rebuild();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result.report.unsurveyed_hosts(), ElementsAre()) << "G52",
+                          "G52");
+
+  proto::RemovedHost& removal = *inventories["host0"].add_removed_hosts();
+  removal.set_name(host.name());
+  removal.set_revision(3);
+  rebuild();
+  EXPECT_THAT(result.report.unsurveyed_hosts(), ElementsAre());
 }
 
 TEST_F(PartialRebuildTest, DetachedRecordKeepsItsOpenedEpoch) {

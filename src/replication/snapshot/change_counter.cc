@@ -1,6 +1,7 @@
 #include "replication/snapshot/change_counter.h"
 
 #include "replication/protocol/wire.h"
+#include "replication/snapshot/ancestor_cache.h"
 #include "replication/snapshot/layered_reader.h"
 #include "replication/snapshot/rollback.h"
 
@@ -20,13 +21,17 @@ ChangeCounter::ChangeCounter(const HostContext& host, const proto::VolumeRecord&
     : commit_point_(commit_point),
       last_snapshot_sequence_(record.snapshots().rbegin()->sequence()),
       end_block_(divide_rounding_up(record.size_bytes(), kBlockBytes)),
-      target_end_block_(target == nullptr ? 0
-                                          : divide_rounding_up(target->size_bytes(), kBlockBytes)),
       changes_(target == nullptr ? open_member_reader(host, record, *record.snapshots().rbegin())
                                  : open_change_reader(host, record, *target)),
-      own_content_(target == nullptr ? nullptr : open_member_reader(host, record, *target)),
-      content_(target == nullptr ? nullptr : open_content_reader(host, record, *target)),
       wait_timer_(host.loop) {
+  const auto add_layer = [this](std::unique_ptr<SnapshotReader> reader, uint64_t size_bytes) {
+    layers_.push_back({std::move(reader), BlockIndex(divide_rounding_up(size_bytes, kBlockBytes))});
+  };
+  if (target != nullptr) {
+    add_layer(open_member_reader(host, record, *target), target->size_bytes());
+    for (const proto::Ancestor& ancestor : metadata::get_ancestors(record, *target))
+      add_layer(make_cache_opener(host)(ancestor), ancestor.size_bytes());
+  }
   list_changes(BlockIndex());
 }
 
@@ -45,6 +50,7 @@ void ChangeCounter::list_changes(BlockIndex first_block) {
       {first_block, end_block_}, commit_point_,
       [this](IoError error, const BlockListing& listing, Bytes) {
         if (error != IoError::kNone) return fail(error);
+        changed_blocks_ = {};
         unshared_blocks_ = {};
         for (const BlockRun& run : listing.runs) {
           changed_blocks_.add(run.first_block, run.first_block + run.block_count);
@@ -52,37 +58,35 @@ void ChangeCounter::list_changes(BlockIndex first_block) {
             unshared_blocks_.add(run.first_block, run.first_block + run.block_count);
         }
         counts_.set_unshared_bytes(counts_.unshared_bytes() + count_bytes(unshared_blocks_));
-        changed_blocks_.remove(target_end_block_, end_block_);
-        list_content(listing.end_block);
+        list_content(/*layer_index=*/0, listing.end_block);
       });
 }
 
-void ChangeCounter::list_content(BlockIndex next_block) {
-  if (changed_blocks_.empty()) return list_changes(next_block);
-  const BlockSet::Interval range{changed_blocks_.intervals().front().begin,
-                                 changed_blocks_.intervals().back().end};
-  // The range includes unchanged blocks, for which a clone must not wait for its parent.
-  const bool is_own = range.begin >= own_end_block_;
-  (is_own ? *own_content_ : *content_)
-      .list_blocks(range, Sequence(), [=, this](IoError error, const BlockListing& listing, Bytes) {
+// A listing's range includes unchanged blocks, for which a clone must not wait for an ancestor. So
+// each layer is listed by itself.
+void ChangeCounter::list_content(size_t layer_index, BlockIndex next_block) {
+  if (layer_index == layers_.size()) return list_changes(next_block);
+  changed_blocks_.intersect({BlockIndex(), layers_[layer_index].end_block});
+  if (changed_blocks_.empty()) {
+    changed_blocks_ = std::exchange(inherited_blocks_, {});
+    return list_content(layer_index + 1, next_block);
+  }
+  const BlockSet::Interval range{changed_blocks_.get_begin(), changed_blocks_.get_end()};
+  layers_[layer_index].reader->list_blocks(
+      range, Sequence(), [=, this](IoError error, const BlockListing& listing, Bytes) {
         if (error != IoError::kNone) return fail(error);
-        BlockSet unchanged_blocks(range.begin, range.end);
-        unchanged_blocks.remove(changed_blocks_);
         BlockSet restored_blocks;
-        for (const BlockRun& run : listing.runs) {
+        for (const BlockRun& run : intersect_runs(listing.runs, changed_blocks_)) {
           if (!run.is_zero) restored_blocks.add(run.first_block, run.first_block + run.block_count);
         }
-        restored_blocks.remove(unchanged_blocks);
         counts_.set_restored_bytes(counts_.restored_bytes() + count_bytes(restored_blocks));
         restored_blocks.remove(unshared_blocks_);
         counts_.set_added_bytes(counts_.added_bytes() + count_bytes(restored_blocks));
-        BlockSet counted_blocks(range.begin, listing.end_block);
-        if (is_own) {
-          counted_blocks.remove(find_unwritten_blocks(range.begin, listing));
-          own_end_block_ = listing.end_block;
-        }
-        changed_blocks_.remove(counted_blocks);
-        list_content(next_block);
+        BlockSet unwritten_blocks = find_unwritten_blocks(range.begin, listing);
+        unwritten_blocks.intersect(changed_blocks_);
+        inherited_blocks_.add(unwritten_blocks);
+        changed_blocks_.remove(range.begin, listing.end_block);
+        list_content(layer_index, next_block);
       });
 }
 

@@ -18,22 +18,25 @@ class ChangeCounter {
   void await_counts(ResultCallback<proto::ChangeCounts> done);
 
  private:
+  struct Layer {
+    std::unique_ptr<SnapshotReader> reader;  // Without the inherited blocks.
+    BlockIndex end_block;
+  };
+
   void list_changes(BlockIndex first_block);
-  // Consumes `changed_blocks_`, and then lists the changes from `next_block` on.
-  void list_content(BlockIndex next_block);
+  // Consumes `changed_blocks_` from that layer on, and then lists the changes from `next_block` on.
+  void list_content(size_t layer_index, BlockIndex next_block);
   void fail(IoError error);
   void report_counts();
 
   const Sequence commit_point_;
   const Sequence last_snapshot_sequence_;
   const BlockIndex end_block_;
-  const BlockIndex target_end_block_;  // Zero without a target.
   std::unique_ptr<MemberSnapshotReader> changes_;
-  std::unique_ptr<SnapshotReader> own_content_;  // Without the inherited blocks.
-  std::unique_ptr<SnapshotReader> content_;
-  BlockIndex own_end_block_;  // Of the last listing of `own_content_`.
-  BlockSet changed_blocks_;   // These two are of the last listing.
-  BlockSet unshared_blocks_;
+  std::vector<Layer> layers_;  // The target, and then its ancestors. Empty without a target.
+  BlockSet changed_blocks_;    // Of the last listing of changes, and not found in an earlier layer.
+  BlockSet inherited_blocks_;  // Those that the current layer has not written.
+  BlockSet unshared_blocks_;   // Of the last listing of changes.
   proto::ChangeCounts counts_;
   absl::Status status_;
   ResultCallback<proto::ChangeCounts> waiter_;
