@@ -85,8 +85,9 @@ def measure_start(options: argparse.Namespace, stack: ExitStack) -> dict[str, An
                     for line in path.read_text().splitlines() if ": serving epoch " in line})
 
     endpoint = tomllib.loads((configs / "host0.toml").read_text())["etcd_endpoints"][0]
-    for path in options.directory.glob("sockets/*/.*.watermarks"):  # A reboot clears these.
-        path.unlink()
+    for suffix in ("watermarks", "proofs"):  # A reboot clears these.
+        for path in options.directory.glob(f"sockets/*/.*.{suffix}"):
+            path.unlink()
     limit_link(endpoint.rpartition(":")[2],
                round(options.hosts * options.packet_rate), options.queue)
     start_time = time.monotonic()

@@ -54,9 +54,21 @@ The policy now records whether the host was down when the command ran.
   A new volume that then lost two hosts waited for an operator, in 9 of 15,000 seeds. A store that has been continuous since the member
   was chosen now proves the new replica. No seed lost data.
 
+## A crash during the start
+
+A boot writes its count to the device, to etcd and to the shared memory, and the model took that for one step. A crash in between lost the proof
+([G219](bugs/G219-crash-before-a-recorded-boot.md)). With separate steps, the model has eleven rules and 10.4 million states, and asserts that crashes alone leave a store intact.
+
+| Option | Result |
+|---|---|
+| Write the shared watermark before etcd's | Closes only the interval after the write to etcd. It is part of the chosen design. |
+| Accept a boot that only the shared watermark names | Not built. After a restore of etcd, that boot may be one without a proof. |
+| Accept any later boot, and erase the shared watermark at an unproven one | Not built. 0.5.0 leaves outdated elements, and so does a temporary change of `socket_directory`. They would prove a rolled-back store. |
+| A separate proof with both boot counts and the intact boot, from the start until the first reply | Chosen. It names its boots exactly, and a later boot in etcd voids it. |
+
 ## Limits
 
 - A power loss of two members beside a dead third needs an operator. Three intact answers equal those after two rollbacks.
-- A host that stops after etcd, and then reboots, leaves no proof.
+- A host that stops after etcd or before its store has opened, and then reboots, leaves no proof.
 - If etcd and two disks all return to the same clean shutdown, nothing that is running shows it.
 - `socket_directory` must not be restored from a copy without a reboot. The package puts it on tmpfs.

@@ -50,6 +50,30 @@ class AbsentMemberTest : public IdleClusterFixture {
     }
   }
 
+  // Each start lasts one event longer than the previous one, until the store has served.
+  void crash_at_each_event_of_a_start(Host& host) {
+    constexpr int kServingCrashCount = 20;
+    for (int event_limit = 1, serving_count = 0; serving_count < kServingCrashCount;
+         ++event_limit) {
+      restart_hosts({&host}, CrashKind::kProcess);
+      int event_count = 0;
+      ASSERT_TRUE(cluster->run_until([&] { return ++event_count > event_limit; }, 5s));
+      serving_count += host.is_in_service() ? 1 : 0;
+    }
+  }
+
+  // No owner confirms the peers meanwhile.
+  void expect_takeover_after_crashes_during_starts() {
+    stop_placement();
+    for (Host* host : {first_peer, second_peer})
+      ASSERT_NO_FATAL_FAILURE(crash_at_each_event_of_a_start(*host));
+    start_placement();
+    ASSERT_TRUE(simulation->run_for(5s));
+    if (!run_command(Command::kForcedAttach, *first_peer))
+      cluster->environment.report_violation("a crash counts as a power loss");
+    EXPECT_TRUE(write_block(*first_peer));
+  }
+
   // Only `second_peer` keeps the last write, and its daemon is down.
   void roll_back_two_members() {
     StorageSnapshot owner_snapshot = prepare_rollback(*owner);
@@ -190,6 +214,35 @@ TEST_P(AbsentMemberTest, MembersStayIntactAcrossRestartsWithoutAnOwner) {
   }
   EXPECT_TRUE(run_command(Command::kForcedAttach, *first_peer));
   EXPECT_TRUE(write_block(*first_peer));
+}
+
+TEST_P(AbsentMemberTest, MembersStayIntactAcrossCrashesDuringAStart) {
+  owner->lose_host();
+  expect_takeover_after_crashes_during_starts();
+}
+
+TEST_P(AbsentMemberTest, MembersStayIntactAcrossCrashesAfterACleanReboot) {
+  owner->lose_host();
+  shut_down_hosts({first_peer, second_peer});
+  expect_takeover_after_crashes_during_starts();
+}
+
+TEST_P(AbsentMemberTest, PowerLossDuringAStartEndsTheProofOfACrash) {
+  owner->lose_host();
+  for (Host* host : {first_peer, second_peer}) {
+    restart_hosts({host}, CrashKind::kProcess);
+    ASSERT_TRUE(cluster->run_until([&] { return host->get_device().get_store() != nullptr; }, 5s));
+    restart_hosts({host}, CrashKind::kPowerLoss);
+  }
+  ASSERT_TRUE(simulation->run_for(1s));
+  EXPECT_FALSE(run_command(Command::kForcedAttach, *first_peer));
+}
+
+TEST_P(AbsentMemberTest, ProofOfAnEarlierCrashDoesNotHideARollback) {
+  restart_hosts({owner, first_peer}, CrashKind::kProcess);
+  ASSERT_TRUE(simulation->run_for(3s));
+  ASSERT_NO_FATAL_FAILURE(roll_back_two_members());
+  expect_wait_until_healing();
 }
 
 TEST_P(AbsentMemberTest, LossOfTheSpareDuringAMaintenanceIsRepaired) {

@@ -20,7 +20,6 @@ uint64_t get_ceiling(std::string_view name) {
       {"unconfirmed clone omitted", 170},
       {"unnoticed rollback", 90},
       {"unproven with a fenced attachment", 20},
-      {"wait ended after an unrecorded boot", 20},
       {"write repeated after the loss of a member", 20},
   };
   const auto entry = kCeilings.find(name);

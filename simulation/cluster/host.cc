@@ -3,7 +3,6 @@
 #include <absl/strings/match.h>
 
 #include "metadata/keys.h"
-#include "metadata/watermarks.h"
 
 namespace remora::sim {
 namespace {
@@ -43,14 +42,17 @@ Host::Host(Environment& environment, VolumeMonitor& monitor, const Parameters& p
                                  io_loops_[get_store_thread_index(i, io_loops_.size())], i));
   }
   acknowledged_watermarks_.resize(device_count);
+  restart_proofs_.resize(device_count);
   process_.add_crash_handler([this](CrashKind kind) {
     has_restarted_ = true;
+    has_served_ |= is_in_service();
     may_lack_restart_evidence_ |=
-        kind == CrashKind::kPowerLoss || !is_in_service() || parameters_.loses_metadata;
-    has_unrecorded_boot_ |= !may_lack_restart_evidence_ && !is_boot_recorded();
+        kind == CrashKind::kPowerLoss || !has_served_ || parameters_.loses_metadata;
     stop_daemon();
-    if (kind == CrashKind::kPowerLoss)
+    if (kind == CrashKind::kPowerLoss) {
       std::ranges::fill(acknowledged_watermarks_, StoreWatermark());
+      std::ranges::fill(restart_proofs_, RestartProof());
+    }
   });
 }
 
@@ -75,6 +77,7 @@ void Host::start_daemon() {
   process_ids_ = {.current = process_.draw_random(), .exited = process_ids_.current};
   options.process_ids = process_ids_;
   options.acknowledged_watermarks = acknowledged_watermarks_;
+  options.restart_proofs = restart_proofs_;
   options.listen_address = address_;
   // The operator knows that no second machine has this name.
   options.replaced_address =
@@ -131,22 +134,6 @@ bool Host::is_in_service() const {
                              [](const auto& entry) { return entry.second != nullptr; }) &&
          std::ranges::all_of(devices_, [](const auto& device) {
            return device->get_store() != nullptr && device->get_store()->get_health().ok();
-         });
-}
-
-// A store that opens after the daemon's start serves before its watermarks in etcd and in memory
-// have the new boot.
-bool Host::is_boot_recorded() const {
-  const auto watermark =
-      metadata::decode_watermark(environment_.etcd.read(metadata::get_watermark_key(get_name())));
-  return watermark.ok() && std::ranges::all_of(devices_, [&](const auto& device) {
-           const StoreWatermark current = device->get_store()->get_watermark();
-           const auto* entry = metadata::find_store(*watermark, current.store_id.value());
-           return entry != nullptr && entry->boot_count() == current.boot_count &&
-                  std::ranges::any_of(acknowledged_watermarks_, [&](const StoreWatermark& other) {
-                    return other.store_id == current.store_id &&
-                           other.boot_count == current.boot_count;
-                  });
          });
 }
 

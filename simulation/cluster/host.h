@@ -56,15 +56,12 @@ class Host {
   bool is_storage_damaged() const;
   bool has_restarted() const { return has_restarted_; }
   bool may_lack_restart_evidence() const {
-    return may_lack_restart_evidence_ || has_unrecorded_boot_ || is_storage_damaged();
+    return may_lack_restart_evidence_ || is_storage_damaged();
   }
-  // Known issue G219: it has crashed before a store's boot was recorded.
-  bool has_unrecorded_boot() const { return has_unrecorded_boot_; }
 
  private:
   void handle_start_failure(const absl::Status& status);
   void stop_daemon();
-  bool is_boot_recorded() const;  // Requires is_in_service().
 
   Environment& environment_;
   const Parameters& parameters_;
@@ -79,12 +76,13 @@ class Host {
   GuestExporter exporter_;
   ProcessIds process_ids_;
   std::vector<StoreWatermark> acknowledged_watermarks_;
+  std::vector<RestartProof> restart_proofs_;
   bool is_lost_ = false;
   bool is_absent_ = false;
   bool is_ready_ = false;
   bool has_restarted_ = false;
   bool may_lack_restart_evidence_ = false;
-  bool has_unrecorded_boot_ = false;
+  bool has_served_ = false;  // At one of its crashes, it was in service.
   absl::Status last_start_status_;
   Node::StartKind next_start_kind_ = Node::StartKind::kBoot;
   std::unique_ptr<Node> node_;

@@ -92,10 +92,6 @@ void WaitResolver::resolve_waits(bool may_remove_host) {
 
 void WaitResolver::resolve_wait(const proto::VolumeRecord& record, bool may_remove_host) {
   if (removed_host_ != nullptr) return;
-  if (lacks_seal(record) && count_hosts(record, [this](const proto::Member& member) {
-                              return cluster_.get_host(member.host()).has_unrecorded_boot();
-                            }) > 0)
-    cluster_.environment.record_exemption("wait ended after an unrecorded boot");
   for (const proto::Member& member : record.members()) {
     if (!is_host_lost(member)) continue;
     Host& host = cluster_.get_host(member.host());

@@ -71,9 +71,12 @@ absl::StatusOr<ProcessLock> lock_socket_directory(const NodeConfig& config, uint
   options.process_ids = lock.ids;
   if (lock.ids.current == 0) return lock;
   remove_stale_guest_sockets(path);
+  REMORA_ASSIGN_OR_RETURN(options.acknowledged_watermarks,
+                          map_watermark_file<StoreWatermark>(path.replace_extension("watermarks"),
+                                                             config.devices.size()));
   REMORA_ASSIGN_OR_RETURN(
-      options.acknowledged_watermarks,
-      map_watermark_file(path.replace_extension("watermarks"), config.devices.size()));
+      options.restart_proofs,
+      map_watermark_file<RestartProof>(path.replace_extension("proofs"), config.devices.size()));
   return lock;
 }
 

@@ -7,6 +7,7 @@
 #include "io/event_loop.h"
 #include "metadata/generation_guard.h"
 #include "node/data_directory.h"
+#include "node/restart_evidence.h"
 #include "proto/records.pb.h"
 
 namespace remora {
@@ -17,6 +18,7 @@ class StoreBoot;
 struct BootContext {
   EventLoop& loop;
   metadata::GenerationGuard& key_values;
+  RestartEvidence& evidence;
   std::string host_name;
   metadata::Versioned<proto::HostWatermark> previous;  // As the previous boot left it in etcd.
   std::set<StoreId> lost_ids;                          // Declared lost in this boot.

@@ -84,7 +84,7 @@ Node::Node(NodeThreads threads, KeyValueStore& key_values,
                        {options_.host_name, options_.listen_address, options_.replaced_address}),
       stores_(
           loop_, key_values_, options_.host_name, directories, [this] { handle_store_change(); },
-          options_.acknowledged_watermarks),
+          options_.acknowledged_watermarks, options_.restart_proofs),
       removed_hosts_(
           key_values_, metadata::kRemovedHostPrefix,
           [this](const std::string& /*key*/, const auto* /*previous*/, const auto* current) {

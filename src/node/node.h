@@ -9,6 +9,7 @@
 #include "node/duplicate_host_check.h"
 #include "node/node_threads.h"
 #include "node/recovery_service.h"
+#include "node/restart_evidence.h"
 #include "proto/statistics.pb.h"
 #include "replication/member/copy_rate_controller.h"
 #include "replication/protocol/host_context.h"
@@ -28,6 +29,7 @@ struct NodeOptions {
   // Empty, or one element for each data directory, in memory that outlives the process: each is
   // zero, or exactly as the previous daemon left it. See RestartEvidence.
   std::span<StoreWatermark> acknowledged_watermarks{};
+  std::span<RestartProof> restart_proofs{};  // The same.
   // Optional. Returns HostReport.core_wait.
   std::function<std::string()> poll_core_wait{};
 };

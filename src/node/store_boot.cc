@@ -306,6 +306,7 @@ void StoreBoot::count_boot() {
   const uint64_t boot_count =
       std::max(store_->get_summary().watermark.boot_count, context_.previous.record.boot_count()) +
       1;
+  context_.evidence.begin_boot(store_->get_opened_watermark(), boot_count);
   const auto set_boot_count = [boot_count](Store& store, StatusCallback finish) {
     store.set_boot_count(boot_count, std::move(finish));
   };

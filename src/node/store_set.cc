@@ -54,8 +54,13 @@ proto::StoreReport make_missing_report(std::string failure) {
 
 StoreSet::StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
                    std::span<DataDirectory* const> directories, Callback<void()> on_change,
-                   std::span<StoreWatermark> acknowledged_watermarks)
-    : context_{.loop = loop, .key_values = key_values, .host_name = std::move(host_name)},
+                   std::span<StoreWatermark> acknowledged_watermarks,
+                   std::span<RestartProof> restart_proofs)
+    : evidence_(restart_proofs),
+      context_{.loop = loop,
+               .key_values = key_values,
+               .evidence = evidence_,
+               .host_name = std::move(host_name)},
       on_change_(std::move(on_change)),
       acknowledged_watermarks_(acknowledged_watermarks),
       writer_(loop, key_values, context_.host_name,
@@ -79,7 +84,7 @@ void StoreSet::open_stores(metadata::Versioned<proto::HostWatermark> previous) {
   context_.previous = std::move(previous);
   watermark_ = context_.previous.record;
   watermark_.set_boot_count(watermark_.boot_count() + 1);
-  evidence_ = RestartEvidence(watermark_, acknowledged_watermarks_);
+  evidence_.collect_proofs(watermark_, acknowledged_watermarks_);
   for (proto::StoreWatermark& store : *watermark_.mutable_stores()) {
     store.set_is_final(false);
     stores_.emplace(store.store_id(), nullptr);
@@ -115,11 +120,11 @@ void StoreSet::handle_slot_change(const StoreSlot& slot) {
 void StoreSet::record_store(const StoreSlot& slot) {
   const StoreWatermark stored = slot.get_watermark();
   StoreHandle& store = *slot.get_store();
-  StoreContinuity continuity{
-      evidence_.take_intact_since(store.get_opened_watermark(), stored.boot_count)};
+  StoreContinuity continuity{evidence_.get_intact_since(stored)};
   if (!acknowledged_watermarks_.empty()) {
     const auto position = std::ranges::find(slots_, slot.get_path(), &StoreSlot::get_path);
     continuity.acknowledged_watermark = &acknowledged_watermarks_[position - slots_.begin()];
+    *continuity.acknowledged_watermark = stored;  // It replaces the proof in publish_stores().
   }
   store.set_continuity(continuity);
   proto::StoreWatermark& entry = metadata::insert_store(watermark_, stored.store_id.value());
@@ -197,6 +202,9 @@ void StoreSet::publish_stores(Callback<void()> done) {
     --unpublished_count_;
     if (has_slot(kClosed)) return;
     stores_ = std::move(stores);
+    for (const auto& [id, store] : stores_) {
+      if (store != nullptr) evidence_.discard_proof(id);
+    }
     on_change_();
     done();
   });

@@ -23,10 +23,11 @@ namespace remora {
 class StoreSet final : private StoreSlot::Listener {
  public:
   // `on_change` runs when get_stores() or is_opening_complete() may have changed. The arguments
-  // outlive this object. See NodeOptions for `acknowledged_watermarks`.
+  // outlive this object. See NodeOptions for the last two.
   StoreSet(EventLoop& loop, metadata::GenerationGuard& key_values, std::string host_name,
            std::span<DataDirectory* const> directories, Callback<void()> on_change,
-           std::span<StoreWatermark> acknowledged_watermarks = {});
+           std::span<StoreWatermark> acknowledged_watermarks = {},
+           std::span<RestartProof> restart_proofs = {});
 
   // Counts the boot and starts to open the stores. Waits for as long as etcd is unavailable. `done`
   // runs when the boot count is known: if etcd has no watermark, only once is_opening_complete().
@@ -96,10 +97,10 @@ class StoreSet final : private StoreSlot::Listener {
   bool has_slot(DirectoryState state) const;
   bool has_slot_in_transition() const;
 
+  RestartEvidence evidence_;
   BootContext context_;
   Callback<void()> on_change_;
   std::span<StoreWatermark> acknowledged_watermarks_;
-  RestartEvidence evidence_;
   StatusCallback on_started_;
   proto::HostWatermark watermark_;  // To be written, with the positions of the open stores.
   std::deque<StoreSlot> slots_;

@@ -16,8 +16,9 @@ REPLACEMENT_DELAY_S = 3
 def simulate_reboot(cluster, hosts):
     """Gives the stopped hosts' in-memory watermarks the boot id of another kernel."""
     for host in hosts:
-        with open(cluster.directory / "sockets" / host / f".{host}.watermarks", "r+b") as file:
-            file.write(b"other")
+        for suffix in ("watermarks", "proofs"):
+            with open(cluster.directory / "sockets" / host / f".{host}.{suffix}", "r+b") as file:
+                file.write(b"other")
 
 
 def shut_down_hosts(cluster, *hosts):
