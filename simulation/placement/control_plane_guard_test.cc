@@ -199,6 +199,11 @@ TEST_F(HostAliasTest, RefusesAPlacementHostWhoseEtcdAliasMatchesNoEndpoint) {
   EXPECT_EQ(request_grant("host2"), "granted");
 }
 
+TEST_F(HostAliasTest, IgnoresTheSpellingOfAnIp) {
+  start_service("[fd00:0:0::a]:2379", {{"fd00::000a", "host1"}});
+  EXPECT_EQ(request_grant("host1"), "online etcd members would drop to 0 of 1");
+}
+
 TEST_F(HostAliasTest, IgnoresCaseAndBrackets) {
   start_service("[fd00::a]:2379", {{"FD00::A", "host1"}});
   EXPECT_EQ(request_grant("host1"), "online etcd members would drop to 0 of 1");

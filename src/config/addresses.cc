@@ -7,6 +7,8 @@
 #include <charconv>
 #include <optional>
 
+#include "base/network_address.h"
+
 namespace remora {
 namespace {
 
@@ -61,7 +63,9 @@ absl::Status validate_etcd_endpoint(const std::string& address) {
   return absl::OkStatus();
 }
 
-bool is_loopback_ip(const std::string& ip) { return ip.starts_with("127.") || ip == "::1"; }
+bool is_loopback_ip(const std::string& ip) {
+  return ip.starts_with("127.") || canonicalize_host(ip) == "[::1]";
+}
 
 std::string get_address_host(const std::string& address) {
   const std::string host = address.substr(0, address.rfind(':'));

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/un.h>
 
+#include "base/network_address.h"
 #include "base/status_macros.h"
 #include "base/thread_cores.h"
 #include "config/addresses.h"
@@ -143,6 +144,8 @@ absl::StatusOr<NodeConfig> load_node_config(const std::filesystem::path& path) {
                    validate_listen_address);
   file.read_string("replaced_address", kOptional, config.node.replaced_address,
                    validate_listen_address);
+  config.node.listen_address = canonicalize_address(config.node.listen_address);
+  config.node.replaced_address = canonicalize_address(config.node.replaced_address);
   std::vector<std::string> directories;
   std::vector<uint64_t> capacities;
   file.read_paths("data_directory", directories);
@@ -199,6 +202,7 @@ absl::StatusOr<PlacementConfig> load_placement_config(const std::filesystem::pat
   PlacementConfig config;
   ConfigFile file(path);
   file.read_string("listen_address", kRequired, config.placement.listen_address, validate_endpoint);
+  config.placement.listen_address = canonicalize_address(config.placement.listen_address);
   file.read_seconds("replacement_delay_seconds", config.placement.host_replacement_delay);
   file.read_seconds("step_interval_seconds", config.placement.step_interval);
   file.read_ratio("max_overcommit", config.placement.max_overcommit);

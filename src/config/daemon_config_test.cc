@@ -52,6 +52,16 @@ TEST_F(ConfigTest, ResolvesPathsFromTheFileAndKeepsDefaults) {
   EXPECT_EQ(config->store.scrub_period, StoreOptions().scrub_period);
 }
 
+TEST_F(ConfigTest, SpellsAddressesAsASocketDoes) {
+  const auto config = load_node_text(
+      absl::StrReplaceAll(kNodeConfig, {{"10.0.0.7:7400", "[0:0:0:0:0:0:0:1]:7400"}}) +
+      R"(replaced_address = "[FD00::01]:07400")");
+  ASSERT_TRUE(config.ok()) << config.status();
+  EXPECT_EQ(config->node.listen_address, "[::1]:7400");
+  EXPECT_EQ(config->node.replaced_address, "[fd00::1]:7400");
+  EXPECT_EQ(config->daemon.http_address, "[::1]:9400");
+}
+
 TEST_F(ConfigTest, ReadsOptionalKeys) {
   const auto config = load_node_text(std::string(kNodeConfig) + R"(copy_rate_min = 1_048_576
 copy_rate_max = "3 mib"

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "base/network_address.h"
 #include "base/status_macros.h"
 #include "config/addresses.h"
 #include "config/config_templates.h"
@@ -35,7 +36,7 @@ absl::Status validate_cluster_config(const ClusterConfig& config) {
   std::set<std::string> addresses;
   for (const auto* endpoints : {&config.placement_endpoints, &config.etcd_endpoints}) {
     for (const std::string& address : *endpoints) {
-      if (!addresses.insert(address).second) {
+      if (!addresses.insert(canonicalize_address(address)).second) {
         return absl::InvalidArgumentError("the address " + address + " is given twice");
       }
     }
@@ -46,7 +47,8 @@ absl::Status validate_cluster_config(const ClusterConfig& config) {
   for (const std::string& address : config.etcd_endpoints) {
     REMORA_RETURN_IF_ERROR(validate_endpoint(address));
     const std::string peer_address = get_etcd_peer_address(address);
-    if (addresses.contains(peer_address) || !validate_endpoint(peer_address).ok()) {
+    if (addresses.contains(canonicalize_address(peer_address)) ||
+        !validate_endpoint(peer_address).ok()) {
       return absl::InvalidArgumentError(
           fmt::format("the etcd member at {} also needs the next port for its peers", address));
     }

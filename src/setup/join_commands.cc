@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/network_address.h"
 #include "base/status_macros.h"
 #include "base/thread_cores.h"
 #include "config/addresses.h"
@@ -73,9 +74,12 @@ absl::StatusOr<Join> prepare_join(const fs::path& directory, const JoinArguments
   return Join{source, target, std::move(config), config_path, user->pw_uid, user->pw_gid};
 }
 
-absl::Status check_address_is_listed(const std::string& address,
-                                     const std::vector<std::string>& endpoints) {
-  if (std::ranges::count(endpoints, address) != 0) return absl::OkStatus();
+// Returns the spelling in `endpoints`, by which the members of etcd name each other.
+absl::StatusOr<std::string> find_listed_address(const std::string& address,
+                                                const std::vector<std::string>& endpoints) {
+  const auto listed =
+      std::ranges::find(endpoints, canonicalize_address(address), canonicalize_address);
+  if (listed != endpoints.end()) return *listed;
   return absl::InvalidArgumentError(
       fmt::format("--address {}: expected one of those given to `cluster init`: {}", address,
                   absl::StrJoin(endpoints, ", ")));
@@ -246,14 +250,15 @@ absl::Status check_mutual_trust(const TlsFiles& installed, const TlsFiles& expor
 CommandResult join_etcd(const fs::path& directory, const JoinArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(Join join,
                           prepare_join(directory, arguments, kEtcdConfigName, "remora-etcd"));
-  REMORA_RETURN_IF_ERROR(check_address_is_listed(arguments.address, join.config.etcd_endpoints));
+  REMORA_ASSIGN_OR_RETURN(const std::string address,
+                          find_listed_address(arguments.address, join.config.etcd_endpoints));
   REMORA_RETURN_IF_ERROR(
       check_crl_is_current(join.source, join.target, "repeat `remora cluster issue etcd`"));
   const fs::path data_directory = fs::absolute(arguments.etcd_data_directory);
   REMORA_RETURN_IF_ERROR(copy_credentials(join, {kEtcdName}));
   REMORA_ASSIGN_OR_RETURN(
       const std::string settings,
-      format_etcd_environment(join.target, join.config, arguments.address, data_directory));
+      format_etcd_environment(join.target, join.config, address, data_directory));
   REMORA_RETURN_IF_ERROR(create_data_directory(join, data_directory));
   REMORA_ASSIGN_OR_RETURN(const std::string text, install_crl(join.source, join.target, settings));
   return finish_join(join, text, "remora-etcd");
@@ -262,11 +267,10 @@ CommandResult join_etcd(const fs::path& directory, const JoinArguments& argument
 CommandResult join_placement(const fs::path& directory, const JoinArguments& arguments) {
   REMORA_ASSIGN_OR_RETURN(Join join,
                           prepare_join(directory, arguments, "placement.toml", "remora-placement"));
-  REMORA_RETURN_IF_ERROR(
-      check_address_is_listed(arguments.address, join.config.placement_endpoints));
+  REMORA_ASSIGN_OR_RETURN(const std::string address,
+                          find_listed_address(arguments.address, join.config.placement_endpoints));
   REMORA_RETURN_IF_ERROR(copy_credentials(join, {kPlacementName}));
-  ConfigWriter writer =
-      make_placement_config(join.target, join.config_path, join.config, arguments.address);
+  ConfigWriter writer = make_placement_config(join.target, join.config_path, join.config, address);
   writer.add_ratio("max_overcommit", arguments.max_overcommit);
   return finish_daemon_join(join, arguments, writer, "remora-placement");
 }

@@ -217,6 +217,7 @@ def test_cluster_commands_refuse_bad_input_and_change_nothing(deployment):
     administrator = deployment.administrator
     etcd, placement = deployment.reserve_address(), deployment.reserve_address()
     for options, cause in [(f"--etcd {etcd} --placement {etcd}", "given twice"),
+                           ("--etcd [::1]:2379 --placement [0::1]:2379", "given twice"),
                            (f"--etcd localhost:1 --placement {placement}", "expected IP:PORT"),
                            ("--etcd 127.0.0.1:2379 --placement 127.0.0.1:2380", "next port"),
                            (f"--etcd 127.0.0.1:65535 --placement {placement}", "next port"),

@@ -1,7 +1,6 @@
 #include "placement/commands/control_plane_guard.h"
 
-#include <absl/strings/ascii.h>
-
+#include "base/network_address.h"
 #include "base/parallel.h"
 #include "metadata/keys.h"
 #include "metadata/names.h"
@@ -13,14 +12,8 @@ namespace {
 constexpr Duration kProbeTimeout = 2s;
 constexpr const char* kNoAnswer = "does not answer";
 
-std::string remove_port(const std::string& endpoint) {
-  return endpoint.substr(0, endpoint.rfind(':'));
-}
-
-// DNS names and IPv6 addresses are case-insensitive, and an alias may omit an endpoint's brackets.
-std::string normalize_address(std::string address) {
-  std::erase_if(address, [](char character) { return character == '[' || character == ']'; });
-  return absl::AsciiStrToLower(address);
+std::string get_canonical_host(const std::string& endpoint) {
+  return canonicalize_host(endpoint.substr(0, endpoint.rfind(':')));
 }
 
 }  // namespace
@@ -32,7 +25,7 @@ void ControlPlaneGuard::probe_services(const proto::StartMaintenanceRequest& req
   const auto liveness = std::make_shared<Liveness>();
   for (const auto& [endpoint, client] : layout_.etcd_members) liveness->etcd_members[endpoint];
   for (const auto& endpoint : request.placement_endpoints())
-    liveness->placement_instances[endpoint];
+    liveness->placement_instances[canonicalize_address(endpoint)];
   liveness->placement_instances[own_endpoint_];
   liveness->alias_error = find_alias_error(request.host(), *liveness);
   for (auto* endpoints : {&liveness->etcd_members, &liveness->placement_instances}) {
@@ -180,13 +173,13 @@ std::string ControlPlaneGuard::find_alias_error(const std::string& host,
         return fmt::format("host_aliases assigns {} to the unknown host '{}'", endpoint, name);
       }
       endpoint_hosts.insert(name);
-      addresses.insert(normalize_address(remove_port(endpoint)));
+      addresses.insert(get_canonical_host(endpoint));
     }
     may_have_unassigned_endpoint |= endpoint_hosts.contains("") && !endpoint_hosts.contains(host);
   }
   if (!may_have_unassigned_endpoint) return "";
   for (const auto& [alias, name] : layout_.hosts_by_alias) {
-    if (name != host || addresses.contains(normalize_address(alias))) continue;
+    if (name != host || addresses.contains(canonicalize_host(alias))) continue;
     return fmt::format("the host_aliases entry '{}={}' matches no endpoint of etcd or placement",
                        alias, name);
   }
@@ -195,13 +188,13 @@ std::string ControlPlaneGuard::find_alias_error(const std::string& host,
 
 // An address that several hosts have, as in a dev cluster, identifies none of them.
 std::string ControlPlaneGuard::find_host(const std::string& endpoint) const {
-  const std::string machine = remove_port(endpoint);
+  const std::string machine = get_canonical_host(endpoint);
   for (const auto& [alias, name] : layout_.hosts_by_alias) {
-    if (normalize_address(alias) == normalize_address(machine)) return name;
+    if (canonicalize_host(alias) == machine) return name;
   }
   std::vector<std::string> names = context_.monitor.list_hosts();
   std::erase_if(names, [&](const std::string& name) {
-    return remove_port(context_.monitor.get_record(name).address()) != machine;
+    return get_canonical_host(context_.monitor.get_record(name).address()) != machine;
   });
   return names.size() == 1 ? names.front() : "";
 }
