@@ -355,7 +355,7 @@ The simulator ran 30,000 seeds on 7878fd7 and 30,000 on a572080. None failed, an
 | **A delayed `detach` ended a running guest's attachment**, after a migration and its abort had returned the volume to the same attachment. | a572080, with a scenario |
 | **A delayed `abort-migration` cancelled a later preparation.** | a572080, with a scenario |
 | A delayed resize or change of limits, and a command that reaches the placement service late, have no such check. Found by reading. | [Fixed](handover-and-takeover.md#commands-that-arrive-late), with scenarios |
-| Since a572080, a `detach` that races with its owner's restart fails instead of being repeated, and an abort that races with a second preparation names the wrong cause. By reading only. | Not fixed |
+| Since a572080, a `detach` that races with its owner's restart fails instead of being repeated, and an abort that races with a second preparation names the wrong cause. By reading only. | [Fixed](bugs/K13-commands-that-race-an-owner-change.md) by dae88d8e |
 
 Nothing else was found in the changes to `src/replication`, `batching_store.cc`, `store_boot.cc`,
 `store_set.cc` and `socket_stream.cc`.

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 #include <gmock/gmock.h>
 
+#include "metadata/keys.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -284,6 +285,26 @@ TEST_P(DelayedCommandTest, DetachOutlastsARestartOfTheOwner) {
   simulation->get_operator().send_command(Command::kDetach, *volume, owner->get_name());
   ASSERT_TRUE(simulation->run_for(50ms * GetParam()));
   owner->start_daemon();
+  EXPECT_EQ(wait_for_commands(), absl::OkStatus());
+  EXPECT_FALSE(volume->has_guest());
+}
+
+// The leader reads the record before the restarted owner's claim, and its request arrives after it.
+TEST_P(DelayedCommandTest, DetachThatTheRestartedOwnerRefusesIsRepeated) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(4));
+  const uint64_t epoch = volume->record.epoch();
+  SimulatedKeyValueStore& client = owner->get_key_values();
+  owner->get_process().crash();
+  client.delay_next_put(metadata::get_volume_key(VolumeId(volume->record.id())), 1s);
+  owner->start_daemon();
+  ASSERT_TRUE(cluster->run_until([&] { return !client.has_pending_put_delay(); }, 20s));
+  ASSERT_TRUE(simulation->run_for(700ms));
+  get_fabric().stall_streams(get_placement().get_name(), owner->get_name(), 1s);
+  simulation->get_operator().send_command(Command::kDetach, *volume, owner->get_name());
+  ASSERT_TRUE(simulation->run_for(100ms));
+  ASSERT_EQ(volume->record.epoch(), epoch);
+  ASSERT_TRUE(simulation->run_for(800ms));
+  ASSERT_GT(volume->record.epoch(), epoch);
   EXPECT_EQ(wait_for_commands(), absl::OkStatus());
   EXPECT_FALSE(volume->has_guest());
 }
