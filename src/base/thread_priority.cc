@@ -10,7 +10,6 @@
 
 #include "base/real_time_budget.h"
 #include "base/thread_cores.h"
-#include "base/variant.h"
 
 namespace remora {
 namespace {
@@ -61,7 +60,7 @@ void reset_thread_priority() {
   if (policy == SCHED_RR || policy == SCHED_OTHER) try_set_attributes({});
 }
 
-ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(!read_variant("V_NO_RT") && try_set_attributes(kRealTime)) {
+ElevatedPriority::ElevatedPriority() : is_real_time_permitted_(try_set_attributes(kRealTime)) {
   if (!is_real_time_permitted_) try_set_attributes(kShortSlice);
 }
 
@@ -70,8 +69,7 @@ void ElevatedPriority::enforce_budget(bool has_work) {
   charge_processor_time();
   if (time_on_core_ < (has_work ? kMaxMigrationInterval : kMigrationInterval)) return;
   time_on_core_ = {};
-  static const int is_disabled = read_variant("V_NO_MIGRATION");
-  if (!is_disabled) migrate_thread();
+  migrate_thread();
 }
 
 void ElevatedPriority::charge_processor_time() {

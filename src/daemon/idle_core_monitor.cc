@@ -6,9 +6,6 @@
 #include <sstream>
 #include <string>
 #include <utility>
-#include <unistd.h>
-#include <cstdio>
-#include "base/variant.h"
 
 namespace remora {
 namespace {
@@ -48,26 +45,13 @@ HostLoad IdleCoreMonitor::sample_load(std::string_view statistics,
     return core_time > 0s ? 100 * (last.idle_time - start.idle_time) / core_time : 0;
   };
   const int64_t last_idle_percent = compute_idle_percent(samples_.empty() ? last : samples_.back());
-  static const int rule = read_variant("V_RULE");
-  static FILE* const trace = std::getenv("V_TRACE") ? fopen(std::getenv("V_TRACE"), "ae") : nullptr;
-  static bool is_suspected = false;
-  if (trace) {
-    fprintf(trace, "%d %ld %ld %ld %ld %ld %d\n", getpid(), std::chrono::steady_clock::now().time_since_epoch() / 1ms,
-            io_usage.running_time / 1us, io_usage.waiting_time / 1us, last_idle_percent, last.stolen_time / 1ms, is_load_low_);
-    fflush(trace);
-  }
-  if (rule == 1 || rule == 2) {
-    samples_ = {last};
-    is_load_low_ = rule == 1;
-    return rule == 1 ? HostLoad::kLow : last_idle_percent < kSaturatedIdlePercent ? HostLoad::kSaturated : HostLoad::kHigh;
-  }
   samples_.push_back(last);
   if (samples_.size() > kWindowSampleCount) {
     const Totals first = samples_.front();
     samples_.pop_front();
     const int64_t idle_percent = compute_idle_percent(first);
     const Duration running_time = last.io_usage.running_time - first.io_usage.running_time;
-    Duration waiting_time = last.io_usage.waiting_time - first.io_usage.waiting_time;
+    const Duration waiting_time = last.io_usage.waiting_time - first.io_usage.waiting_time;
     const Duration busy_time =
         last.core_time - last.idle_time - (first.core_time - first.idle_time);
     const int64_t min_wait_percent = kMinWaitPercent + 100 *
@@ -77,22 +61,9 @@ HostLoad IdleCoreMonitor::sample_load(std::string_view statistics,
       samples_.front() = first;
       return HostLoad::kLow;
     }
-    if (rule == 3) {
-      Duration max_wait{};
-      for (size_t index = 1; index < samples_.size(); ++index)
-        max_wait = std::max(max_wait, samples_[index].io_usage.waiting_time - samples_[index - 1].io_usage.waiting_time);
-      waiting_time -= max_wait;
-    }
     const bool is_low = is_load_low_ ? idle_percent >= kMaxIdlePercent ||
                                            100 * waiting_time < min_wait_percent * running_time
                                      : idle_percent >= required_idle_percent_;
-    if (rule == 4 && is_load_low_) {
-      if (!std::exchange(is_suspected, !is_low) && !is_low) {
-        samples_ = {last};
-        return HostLoad::kLow;
-      }
-      is_suspected = false;
-    }
     if (std::exchange(is_load_low_, is_low) != is_low) {
       // Only the last sample counts, because the window can start before the load.
       required_idle_percent_ = std::clamp<int64_t>(last_idle_percent + kIdleIncreasePercent,

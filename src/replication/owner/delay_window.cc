@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/variant.h"
-
 namespace remora {
 namespace {
 
@@ -31,8 +29,6 @@ constexpr Duration kMaxPauseLatency = 50ms;
 }  // namespace
 
 bool DelayWindow::admit_request(uint64_t bytes_in_flight) {
-  static const int is_disabled = read_variant("V_NO_WINDOW");
-  if (is_disabled) return true;
   const bool is_admitted =
       bytes_in_flight < (missing_sample_count_ > 0 ? kMinBytes : window_bytes_);
   round_.has_refused_request |= !is_admitted;
@@ -77,8 +73,7 @@ void DelayWindow::finish_round(const Round& round) {
   // Each round moves a quarter of the way, so one stall of a device barely shrinks the window.
   uint64_t target_bytes = std::max(kIdleBytes, std::min(window_bytes_, 2 * peak_bytes));
   if (is_full) {
-    static const double min_target_ns = 1000.0 * read_variant("V_TARGET_US");
-    const double factor = std::clamp(std::max(latency_factor_ * base_latency_.count(), min_target_ns) / latency.count(), 0.5, 1.5);
+    const double factor = std::clamp(latency_factor_ * base_latency_ / latency, 0.5, 1.5);
     target_bytes = static_cast<uint64_t>(factor * static_cast<double>(window_bytes_));
   }
   // The smallest windows of many volumes may cause such a latency together.
