@@ -17,12 +17,13 @@ std::string choose_advice(const CoreSet& reserved_cores, bool has_real_time_prio
 CoreWaitMonitor::CoreWaitMonitor(Callback<LoopThreadUsages()> read_usages,
                                  const CoreSet& reserved_cores, bool has_real_time_priority)
     : read_usages_(std::move(read_usages)),
-      advice_(choose_advice(reserved_cores, has_real_time_priority)) {}
+      advice_(choose_advice(reserved_cores, has_real_time_priority)),
+      min_wait_percent_(reserved_cores.empty() ? kMinWaitPercent : kMinReservedWaitPercent) {}
 
 std::string CoreWaitMonitor::poll_core_wait(Instant now) {
   if (now < sample_time_ + kMinSampleInterval) return description_;
   const Instant previous_time = std::exchange(sample_time_, now);
-  int64_t longest_percent = kMinWaitPercent - 1;
+  int64_t longest_percent = min_wait_percent_ - 1;
   description_.clear();
   for (const auto& [name, previous] : std::exchange(usages_, read_usages_())) {
     if (!name.starts_with("io") || !usages_.contains(name)) continue;

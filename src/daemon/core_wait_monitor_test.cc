@@ -24,5 +24,17 @@ TEST(CoreWaitMonitorTest, ReportsTheLongestWaitOfAnIoThreadInTheLastInterval) {
   EXPECT_EQ(monitor.poll_core_wait(now += 1s), "");
 }
 
+TEST(CoreWaitMonitorTest, ReportsAShorterWaitForAReservedCore) {
+  LoopThreadUsages usages{{"io0", {}}};
+  CoreWaitMonitor monitor([&] { return usages; }, {2}, /*has_real_time_priority=*/false);
+  Instant now;
+  EXPECT_EQ(monitor.poll_core_wait(now), "");
+  usages["io0"].waiting_time += 99ms;
+  EXPECT_EQ(monitor.poll_core_wait(now += 10s), "");
+  usages["io0"].waiting_time += 100ms;
+  EXPECT_THAT(monitor.poll_core_wait(now += 10s),
+              testing::ContainsRegex("io0 waited .* 1% .*reserved_cores=2"));
+}
+
 }  // namespace
 }  // namespace remora
