@@ -12,7 +12,7 @@ namespace {
 
 TEST(ThreadPriorityTest, ThreadThatFillsItsOnlyCoreLosesAndRegainsRealTimePriority) {
   const std::jthread thread([] {
-    ElevatedPriority priority;  // P48: the budget was that of the cores at this time.
+    ElevatedPriority priority;  // The budget must follow the later change of its cores.
     ASSERT_EQ(pin_thread(sched_getcpu()), absl::OkStatus());
     if (!priority.is_real_time_permitted()) GTEST_SKIP() << "requires CAP_SYS_NICE";
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
@@ -26,7 +26,7 @@ TEST(ThreadPriorityTest, ThreadThatFillsItsOnlyCoreLosesAndRegainsRealTimePriori
   });
 }
 
-// P19: a thread that it had preempted got only the time in which it slept.
+// Otherwise a thread that it has preempted gets only the time in which it sleeps.
 TEST(ThreadPriorityTest, RealTimeThreadLeavesItsCoreAfterEachIntervalAndKeepsItsAffinity) {
   const CoreSet cores = get_thread_cores();
   ElevatedPriority priority;
@@ -47,7 +47,7 @@ TEST(ThreadPriorityTest, RealTimeThreadLeavesItsCoreAfterEachIntervalAndKeepsIts
   EXPECT_EQ(get_thread_cores(), cores);
 }
 
-// P38: migrations lowered the rate of a thread that already had a backlog.
+// A migration would lower the rate of a thread that has a backlog.
 TEST(ThreadPriorityTest, ThreadWithWorkPostponesItsMigrationForABoundedTime) {
   ElevatedPriority priority;
   if (!priority.is_real_time_permitted() || get_thread_cores().size() < 4)

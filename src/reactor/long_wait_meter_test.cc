@@ -5,7 +5,7 @@
 namespace remora {
 namespace {
 
-// P38: short waits gave the daemons of a host without busy guests real-time priority.
+// A host without busy guests has short waits too.
 TEST(LongWaitMeterTest, CountsOnlyWaitsAsLongAsATimeSlice) {
   LongWaitMeter meter;
   Instant now;

@@ -68,6 +68,20 @@ TEST(SharedCoreReactorTest, HasRealTimePriorityOnlyWithoutIdleCores) {
   }
 }
 
+// The bulk threads have SchedulingMode::kNormal, and their waits must not set the host's load.
+TEST(SharedCoreReactorTest, OnlyAThreadOnASharedCoreReportsItsUsage) {
+  using enum SchedulingMode;
+  for (const SchedulingMode mode : {kNormal, kReservedCore, kSharedCore}) {
+    const auto reactor = *Reactor::create({.scheduling_mode = mode});
+    std::this_thread::sleep_for(1ms);  // Linux updates the statistics at a context switch.
+    const bool has_statistics = read_own_usage().running_time > 0s;
+    run_for(*reactor, 2 * LongWaitMeter::kMinLongWait);
+    const LoopThreadUsage usage = reactor->get_long_wait_usage();
+    EXPECT_EQ(usage.running_time + usage.waiting_time > 0s, has_statistics && mode == kSharedCore)
+        << "scheduling_mode=" << static_cast<int>(mode);
+  }
+}
+
 TEST(SharedCoreReactorTest, PollsOnlyWithIdleCoresAndOnRequestOrUnderHighLoad) {
   struct Source final : Reactor::Poller {
     bool poll() override { return prepare_sleep() && ++poll_count > 0; }
