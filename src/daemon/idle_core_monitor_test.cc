@@ -12,7 +12,7 @@ class IdleCoreMonitorTest : public testing::Test {
  protected:
   // Each sample lasts one second. Core 0 is idle.
   HostLoad add_samples(int idle_percent, Duration running_time, Duration waiting_time,
-                       size_t sample_count = 2 * IdleCoreMonitor::kWindowSampleCount) {
+                       size_t sample_count = 3 * IdleCoreMonitor::kWindowSampleCount) {
     HostLoad load{};
     for (size_t index = 0; index < sample_count; ++index) {
       busy_count += 100 - idle_percent - stolen_percent;
@@ -52,7 +52,7 @@ TEST_F(IdleCoreMonitorTest, FollowsTheWaitUpAndTheIdleShareDown) {
                          {50, 500ms, 100ms, kHigh},
                          {55, 500ms, 0ms, kHigh},  // Only the priority has ended the wait.
                          {60, 500ms, 0ms, kLow},
-                         {15, 1ms, 0ms, kLow},   // P38: no wait, however few cores are idle.
+                         {15, 1ms, 0ms, kLow},   // No wait, however few cores are idle.
                          {15, 2ms, 2ms, kHigh},  // No eight samples have enough time.
                          {35, 1ms, 0ms, kHigh},
                          {40, 1ms, 0ms, kLow},
@@ -69,6 +69,20 @@ TEST_F(IdleCoreMonitorTest, IgnoresShortBurstsOfLoad) {
     EXPECT_EQ(add_samples(0, 500ms, 60ms, IdleCoreMonitor::kWindowSampleCount / 2), kLow);
     EXPECT_EQ(add_samples(60, 500ms, 0ms), kLow);
   }
+}
+
+TEST_F(IdleCoreMonitorTest, IgnoresTheWaitsAtTheStartOfALoad) {
+  for (int load_index = 0; load_index < 3; ++load_index) {
+    ASSERT_EQ(add_samples(95, 0ms, 0ms), kLow);
+    EXPECT_EQ(add_samples(20, 500ms, 1000ms, 1), kLow);
+    EXPECT_EQ(add_samples(20, 500ms, 0ms), kLow);
+  }
+}
+
+TEST_F(IdleCoreMonitorTest, LastingWaitsEndTheLowLoadAfterOneConfirmation) {
+  ASSERT_EQ(add_samples(50, 500ms, 0ms), kLow);
+  EXPECT_EQ(add_samples(50, 500ms, 40ms, IdleCoreMonitor::kWindowSampleCount), kLow);
+  EXPECT_EQ(add_samples(50, 500ms, 40ms, IdleCoreMonitor::kConfirmationSampleCount), kHigh);
 }
 
 TEST_F(IdleCoreMonitorTest, IgnoresTheWaitsThatStolenTimeExplains) {
