@@ -30,6 +30,7 @@ Space for growth is still not reserved in each store, which is the cause of [G2]
 Sending a nearly full member no more data: it would become incomplete sooner, and its catch-up may use the same margin. Neither was built.
 
 **Tests.** `test_full_cluster.py`, and `SegmentPoolTest.FullFileSystemAcceptsTheAppendWindow`.
+The expected failure `ReplicaLeavesTheWholeAppendWindowsOfManyOthers` shows that a window is no reservation.
 
 **More tests:** `test_waiting_write_blocks_nothing_on_a_full_file_system`, `test_discards_continue_after_a_burst_of_many_guests`,
 `test_read_passes_a_write_that_is_repeated_in_a_full_cluster`.

@@ -11,6 +11,7 @@ Both need daemons of 0.4.1. Neither occurs in an upgrade from 0.5.0, which has t
 - **Rejected:** counting a replica as intact after a planned restart from 0.4.1. That version does not record whether the replica was confirmed, so one that
   a power loss had rolled back would count too. That trades a wait for lost writes.
 - **Tests:** `test_check_waits_until_the_latest_owner_has_excluded_a_host_that_is_down` and the next one, with a mock of `remora`.
+  The expected failure `test_activation_refuses_an_epoch_that_begins_between_the_check_and_the_switch` shows the gap, but not the wait that follows.
 
 ## K10: the volumes of a domain that stops during the switch stay attached (open)
 

@@ -13,5 +13,6 @@ The volume has one such copy at a time. So writes resume only with the last, whe
 **Rejected.** Requiring the volume's size: a thin volume larger than a store would wait beside an empty device, which is G97 again.
 
 **Remains.** A guest that writes faster than the last fill, and more than the volume holds, still leaves that one copy incomplete.
+A fix would hold writes back until the fill ends, which stops the guest for that time, or reserve the fill's space in the store. Neither was built.
 
-**Test.** `RepairBesideACompleteCopyNeedsRoomForGrowthAndRunsAlone`.
+**Test.** `RepairBesideACompleteCopyNeedsRoomForGrowthAndRunsAlone`. The expected failure `RepairBesideAFullStoreKeepsThreeCompleteCopies` shows the rest.

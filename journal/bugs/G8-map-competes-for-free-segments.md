@@ -19,6 +19,7 @@ the segments that are still free, and writes may wait until that space is return
 
 **Tests.** `MapReserveTest.*`, the seeded `GrowingMapTest.EveryCompactionGetsItsSpace` and `RocksDbTablesTest.UpdateMeasuresTheHeadroom`.
 Without the reserve, 9 of the first 10 seeds fail, and the map gets at most 3 segments. With it, 40 of 40 pass; 8 are in the suite.
+The expected failure `MapBorrowsTheSpaceThatAnotherWriterHasTaken` shows the limit.
 
 **Wrong guess.** The first version of the seeded test waited for each write while the map was frozen, and one seed hung. An accepted
 write may wait for a checkpoint, so timers now release the map.

@@ -28,6 +28,7 @@ The same mistake elsewhere:
 
 **The quota.** A recovery writes a new revision of every record. The [limit on snapshots and the compactions](../etcd-history.md) leave room for that in the
 default quota. The survey cannot check a smaller one, which etcd 3.4 does not report.
+`SealsNothingIfTheRecordsExceedTheQuotaOfEtcd` is an expected failure.
 
 **Tests.** `WritesRecordsThatExceedOneRequest`, `SealsNothingIfEtcdCannotStoreARecord`, `BoundsAPageInKeysAndInBytes`, and
 `AcceptsATransactionOfTheEstimatedMaximumSize` against a real etcd. No test builds a backup of 2 GiB.

@@ -17,8 +17,8 @@ The [current controller](../copy-control-by-cause.md) has other rules. With it, 
 
 **Tests.** `CopyThrottleTest.YieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate` and `KeepsTheQueueOfAnIdleDeviceShort`.
 
-**What remains of P10.** A repair still delays guests on a device that cannot serve both them and `copy_rate_min`. The expected failure
-`RepairYieldsToGuestsOnADeviceThatIsSlowerThanTheMinimumRate` shows that. Yielding would leave a volume with two copies up to eight times as long.
+**What remains of P10.** A repair still delays guests on a device that cannot serve both them and a quarter of `copy_rate_min`. The expected failure
+`RepairYieldsToGuestsBelowAQuarterOfTheMinimumRate` shows that. Yielding further would leave a volume with two copies for longer.
 
 **What remains of P16.** Each store keeps at least 4 slices queued, so 8 stores on one device keep 32: 64 ms at 64 MiB/s, before each synced
 write of a switchover. The expected failure `CopyThrottleTest.KeepsTheQueueOfASharedDeviceShort` counts them. A minimum of 1 was not built: it

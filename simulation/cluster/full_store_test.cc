@@ -1,4 +1,6 @@
 // A volume that has outgrown two of its stores frees one of them.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/idle_cluster_fixture.h"
 
 namespace remora::sim {
@@ -92,6 +94,35 @@ TEST_P(FullStoreTest, WritesThatOnlySparesHoldAreReadable) {
   }
   for (const auto& host : cluster->hosts) host->get_device().set_full(false);
   EXPECT_TRUE(simulation->check_recovery());
+}
+
+// Known issue G156: the new member resumes the writes, which then take the space of its fill.
+TEST_P(FullStoreTest, RepairBesideAFullStoreKeepsThreeCompleteCopies) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(3, [](Parameters& parameters) {
+    remove_random_delays(parameters);
+    parameters.min_device_count = parameters.max_device_count = 2;
+    parameters.host_replacement_delay = 20s;
+    parameters.max_initial_chunk_count = 20;  // The first slice of a fill does not wait.
+    parameters.disk_bytes = 1024 * parameters.store.segment_bytes;
+    parameters.node.copy_rates = {16 * kKiB, 16 * kKiB};
+  }));
+  cluster->parameters.workload.is_running = false;
+  ASSERT_TRUE(simulation->poll_until_resolved([&] { return describe_divergence(*cluster); }));
+  for (const SectorRange& window : volume->data.get_windows(volume->record.size_bytes()))
+    cluster->find_guest(*volume)->schedule_request(RequestKind::kWrite, window);
+  ASSERT_TRUE(simulation->run_for(5s));
+  Host& host = *list_hosts(proto::ROLE_FULL).at(0);
+  const auto member =
+      std::ranges::find(volume->record.members(), host.get_name(), &proto::Member::host);
+  host.find_device(StoreId(member->store_id()))->set_full(true);
+  ASSERT_TRUE(simulation->run_for(3s));
+  ASSERT_TRUE(has_three_complete_copies(*cluster, *volume));
+
+  ASSERT_TRUE(run_request(get_owner(), RequestKind::kWrite, 60s));
+  for (const auto& device : host.get_devices()) device->set_full(true);
+  const bool is_repaired =
+      cluster->run_until([&] { return has_three_complete_copies(*cluster, *volume); }, 120s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired) << "G156", "G156");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, FullStoreTest, ::testing::Range<uint64_t>(1, 9));

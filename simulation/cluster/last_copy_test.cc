@@ -1,4 +1,6 @@
 // Reads and deletions while the only intact or reachable copy of a write is on one host.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/bit_rot.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
 
@@ -75,6 +77,30 @@ TEST_P(LastCopyTest, SalvagePermitsNoDeletionOfAWriteWithoutACommitPoint) {
   }
   EXPECT_TRUE(absl::IsFailedPrecondition(administrator.get_last_status()));
   EXPECT_EQ(get_replica(*second_peer).get_commit_point(), end_sequence);
+}
+
+// Known issue G189: only the first pass of a rollback leaves the volume unchanged.
+TEST_P(LastCopyTest, RollbackLeavesAUsableVolumeIfItsSnapshotIsDamagedAfterTheFirstPass) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  std::map<Host*, std::vector<uint64_t>> snapshot_offsets;
+  for (Host* host : {owner, first_peer, second_peer})
+    snapshot_offsets[host] = list_attested_offsets(host->get_device().get_disk().get_image());
+  SnapshotClient& snapshots = simulation->get_snapshot_client();
+  snapshots.create_snapshots({volume});
+  ASSERT_TRUE(cluster->run_until([&] { return snapshots.get_pending_count() == 0; }, 20s));
+  ASSERT_TRUE(write_block(*owner));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  TransferClient& transfers = simulation->get_transfer_client();
+  transfers.roll_back_volume(*volume, volume->record.snapshots(0), owner->get_name());
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.is_importing(); }, 5s));
+  for (const auto& [host, offsets] : snapshot_offsets) {
+    host->get_device().mark_damaged();
+    for (const uint64_t offset : offsets)
+      host->get_device().get_disk().get_image().flip_bit(offset);
+  }
+  ASSERT_TRUE(cluster->run_until([&] { return transfers.get_pending_count() == 0; }, 120s));
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(volume->record.is_importing()) << "G189", "G189");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, LastCopyTest, ::testing::Range<uint64_t>(1, 5));

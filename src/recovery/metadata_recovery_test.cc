@@ -2,6 +2,7 @@
 #include "recovery/metadata_recovery.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
@@ -125,6 +126,19 @@ TEST_F(MetadataRecoveryTest, AcceptsAHostWithoutPagesAndRepeatsAnInterruptedTran
   EXPECT_EQ(count_volumes(), 100);
   EXPECT_EQ(hosts[0].seal_count, 1);
   EXPECT_EQ(hosts[1].seal_count, 2);
+}
+
+// Known issue G90: the survey does not know the quota, above which transactions are unavailable.
+TEST_F(MetadataRecoveryTest, SealsNothingIfTheRecordsExceedTheQuotaOfEtcd) {
+  constexpr size_t kQuotaBytes = kMiB;
+  size_t used_bytes = 0;
+  etcd.add_observer([&](const std::vector<KeyValue>& changes) {
+    for (const KeyValue& change : changes) used_bytes += change.value.size();
+    if (used_bytes > kQuotaBytes) etcd.set_available(false);
+  });
+  add_volumes(256);
+  ASSERT_FALSE(run_recovery().ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hosts[0].seal_count, 0) << "G90", "G90");
 }
 
 TEST_F(MetadataRecoveryTest, SealsNothingIfEtcdCannotStoreARecord) {

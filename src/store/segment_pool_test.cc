@@ -249,6 +249,29 @@ TEST_F(SegmentPoolTest, ReplicaLeavesTheAppendWindowsOfOthers) {
   EXPECT_EQ(error, IoError::kNone);
 }
 
+// Known issue G1: a window is a share of the margin, of which such an owner takes half.
+TEST_F(SegmentPoolTest, ReplicaLeavesTheWholeAppendWindowsOfManyOthers) {
+  std::vector<Replica*> others;
+  for (uint64_t id = 2; id <= 8; ++id)
+    others.push_back(&store->create_replica({ReplicaId(id), VolumeId(id), 8}, kEpoch));
+  file.free_block_count = 4000;
+  scheduler.run_for(3s);
+  const uint64_t window_blocks = store->get_usage().append_window_bytes / kBlockBytes;
+  ASSERT_GE(window_blocks, 8);
+  for (uint64_t block = 0; write(block, 8) == IoError::kNone;) block += 8;
+  int refusal_count = 0;
+  for (Replica* other : others) {
+    for (uint64_t index = 0; index < window_blocks / 8; ++index) {
+      RecordHeader header = make_header(0, 8, RecordKind::kData);
+      header.sequence = Sequence(index + 1);
+      if (append_record(*other, header, [](IoError) {}) == IoError::kNone) continue;
+      ++refusal_count;
+      break;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0) << "G1", "G1");
+}
+
 TEST_F(SegmentPoolTest, FullFileSystemIsCleaned) {
   file.free_block_count = 6000;
   const uint64_t block_count = write_until_refused();
@@ -484,7 +507,7 @@ class MapReserveTest : public PreallocatedFileTest {
   }
 
   // The guest uses every segment that it can get before the store notices the full map.
-  void run_compaction_under_load() {
+  uint64_t measure_lent_blocks_under_load() {
     std::optional<uint64_t> lent_block_count;
     map_state.is_frozen = true;
     scheduler.schedule(10s, [&] {
@@ -499,7 +522,11 @@ class MapReserveTest : public PreallocatedFileTest {
     while (!lent_block_count) {
       if (write(draw_block(), 8) != IoError::kNone) scheduler.run_for(100ms);
     }
-    ASSERT_GE(lent_block_count, compaction_blocks);
+    return *lent_block_count;
+  }
+
+  void run_compaction_under_load() {
+    ASSERT_GE(measure_lent_blocks_under_load(), compaction_blocks);
     set_compaction_blocks(compaction_blocks);
     write_with_retries(0);
   }
@@ -515,6 +542,15 @@ TEST_F(MapReserveTest, GuestsAndCleaningLeaveTheSegmentsThatTheMapBorrows) {
   EXPECT_EQ(file.free_block_count, 0);  // Nothing is lent before the map needs it.
   ASSERT_NO_FATAL_FAILURE(run_compaction_under_load());
   expect_resumed_store();
+}
+
+// Known issue G8: another writer takes the headroom after the last checkpoint has measured it.
+TEST_F(MapReserveTest, MapBorrowsTheSpaceThatAnotherWriterHasTaken) {
+  grow_volume(70);
+  map_state.headroom_bytes = kGiB;
+  for (int count = 0; count < 3000; ++count) write_with_retries(draw_block());
+  const uint64_t lent_block_count = measure_lent_blocks_under_load();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(lent_block_count, 12 * kSegmentBlocks) << "G8", "G8");
 }
 
 TEST_F(MapReserveTest, ReserveReturnsToGuestsWhenTheMapHasSpace) {

@@ -69,3 +69,20 @@ def test_activation_finishes_a_release_that_the_previous_version_has_left_pendin
     result = run_activation(tmp_path, MOCKS | {"virsh": "", "remora": 'echo "$@"'})
     with expect_bug("K10"):
         assert result.stdout.splitlines() != ["--version"]
+
+
+def test_activation_refuses_an_epoch_that_begins_between_the_check_and_the_switch(tmp_path):
+    (tmp_path / "usr/bin").mkdir(parents=True)
+    (tmp_path / "usr/bin/remora.staged").touch()
+    (tmp_path / "epoch").write_text("1")
+    result = run_activation(tmp_path, {
+        "sleep": "", "virsh": "",
+        "dpkg-divert": f"echo 2 >{tmp_path}/epoch",  # The first step of the switch.
+        "remora": f"""
+            case $1 in
+              status) echo '"is_up": false' ;;
+              *) echo '"epoch":' $(cat {tmp_path}/epoch)
+            esac"""})
+    assert (tmp_path / "epoch").read_text() == "2\n"
+    with expect_bug("G114"):
+        assert "keep changing their owners" in result.stderr

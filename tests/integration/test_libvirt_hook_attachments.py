@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import threading
 import uuid
 from contextlib import suppress
@@ -14,7 +15,9 @@ from tests.integration.test_libvirt_hook import BLOCK, Domain, get_hosts
 from tests.integration.test_libvirt_hook_faults import lock_pid_file, restart_placement
 from tests.support.cluster import CommandError
 from tests.support.guest import connect_nbd
+from tests.support.known_bugs import expect_bug
 from tests.support.nbd_handle import NbdHandle
+from tests.support.waiting import wait_until
 
 deployment, volumes = test_libvirt_hook.deployment, test_libvirt_hook.volumes
 
@@ -92,6 +95,23 @@ def test_refused_start_continues_the_pending_release(deployment, volumes, start_
         start_domain(destination)
     assert get_hosts(volumes) == {("host0", None)}
     source.write_all()
+
+
+def test_rebooted_destination_returns_the_volumes_of_a_failed_migration(deployment, volumes):
+    source = Domain(deployment, "host0").start()
+    destination = Domain(deployment, "host1").receive_migration()
+    for volume in volumes:
+        volume.run("migrate", "--to host1 --force")
+    wait_until(lambda: get_hosts(volumes) == {("host1", None)})
+    destination.disconnect()
+    deployment.kill("host1")
+    shutil.rmtree(destination.link_directory)  # It is in /run.
+    start_host(deployment, "host1")
+    try:
+        with expect_bug("G86", TimeoutError):
+            wait_until(lambda: get_hosts(volumes) == {("host0", None)}, timeout_s=3)
+    finally:
+        source.disconnect()
 
 
 def test_start_of_another_domain_does_not_split_a_pending_release(deployment, volumes):

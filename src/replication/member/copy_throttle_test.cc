@@ -1,6 +1,7 @@
 #include "replication/member/copy_throttle.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <functional>
@@ -83,6 +84,19 @@ TEST_F(CopyThrottleTest, RepairYieldsToGuestsOnADeviceThatIsSlowerThanTheMinimum
 TEST_F(CopyThrottleTest, RepairKeepsAQuarterOfTheMinimumRateWhileItDelaysGuests) {
   copy_purpose = proto::FILL_PURPOSE_REPAIR;
   EXPECT_NEAR(measure_steady_rate([](double rate) { return rate > 0 ? 100ms : 40ms; }), 12.5, 0.3);
+}
+
+// Known issue P10: the device has 8 MiB/s to spare, and a repair takes 12.5.
+TEST_F(CopyThrottleTest, RepairYieldsToGuestsBelowAQuarterOfTheMinimumRate) {
+  copy_purpose = proto::FILL_PURPOSE_REPAIR;
+  int delayed_count = 0;
+  const auto get_latency = [&](double rate) -> Duration {
+    delayed_count += rate > 8 ? 1 : 0;
+    return rate > 8 ? 100ms : 1ms;
+  };
+  const double repair_rate = measure_steady_rate(get_latency);
+  ASSERT_GT(delayed_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(repair_rate, 8) << "P10", "P10");
 }
 
 TEST_F(CopyThrottleTest, DeliversAnEighthOfTheMinimumRateDespiteLongPauses) {
