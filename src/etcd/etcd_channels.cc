@@ -8,6 +8,7 @@
 #include <climits>
 #include <fstream>
 
+#include "base/network_address.h"
 #include "etcd/call_timeout.h"
 #include "os/system_error.h"
 #include "tls/revocation_list.h"
@@ -116,9 +117,10 @@ absl::StatusOr<std::vector<std::shared_ptr<grpc::Channel>>> create_etcd_channels
   std::vector<std::shared_ptr<grpc::Channel>> channels;
   channels.reserve(endpoints.size());
   for (const std::string& endpoint : endpoints) {
+    // gRPC compares this text with the canonical spelling of the certificate's IPs.
+    const std::string target = "dns:///" + canonicalize_address(endpoint);
     const auto owner = std::make_shared<std::array<std::shared_ptr<grpc::Channel>, 2>>(std::array{
-        watch,
-        grpc::CreateCustomChannel("dns:///" + endpoint, credentials, make_channel_arguments())});
+        watch, grpc::CreateCustomChannel(target, credentials, make_channel_arguments())});
     channels.emplace_back(owner, owner->back().get());
   }
   return channels;

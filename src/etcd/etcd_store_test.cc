@@ -459,6 +459,14 @@ TEST_F(EtcdStoreTest, ReportsUnusableCertificates) {
   EXPECT_TRUE(absl::IsUnavailable(keyless.read("a").status()));
 }
 
+// An IPv4-mapped address needs no IPv6 interface.
+TEST_F(EtcdStoreTest, VerifiesTheCertificateOfAnIpInAnySpelling) {
+  std::string endpoint = "[0::FFFF:" + cluster.get_endpoints().at(0);
+  endpoint.insert(endpoint.rfind(':'), "]");
+  BlockingStore other_store(*reactor, {endpoint}, files);
+  EXPECT_TRUE(other_store.wait_until_available());
+}
+
 TEST_F(EtcdStoreTest, ExceededQuotaMakesTransactionsUnavailable) {
   const TestCluster full_cluster(1, {"--quota-backend-bytes=1"});
   BlockingStore full_store(*reactor, full_cluster.get_endpoints(),

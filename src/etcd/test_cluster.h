@@ -98,7 +98,8 @@ class TestCluster {
       fmt::format("127.{}.{}.{}", 1 + (getpid() >> 16), (getpid() >> 8) % 256, getpid() % 256);
   TemporaryDirectory directory_;
   TestAuthority authority_;
-  TlsFiles server_files_ = authority_.issue({.name = "etcd", .alternative_names = {ip_address_}});
+  TlsFiles server_files_ = authority_.issue(
+      {.name = "etcd", .alternative_names = {ip_address_, "::ffff:" + ip_address_}});
   std::vector<std::string> endpoints_;
   std::vector<std::string> peer_urls_;
   std::vector<std::string> members_;
