@@ -1,4 +1,4 @@
-"""Compares vhost-user-blk with NBD and with qemu-storage-daemon (docs/vhost-user-blk.md).
+"""Compares vhost-user-blk with NBD and with qemu-storage-daemon (docs/bench.md).
 
 Run it from the repository root, after scripts/build_guest.sh:
     /usr/bin/python3 -m bench.frontends host|guest [--duration SECONDS] [--repeats COUNT]

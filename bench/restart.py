@@ -1,4 +1,4 @@
-"""Measures how long planned restarts stall a guest's writes (docs/upgrade.md).
+"""Measures how long planned restarts stall a guest's writes (docs/bench.md).
 
 Run it from the repository root: /usr/bin/python3 -m bench.restart [--volumes COUNT] [--store DIR]
 The cluster is in $TMPDIR. Prints one JSON object per restart; `max_us` is the stall.

@@ -63,7 +63,7 @@ these files name are language models.
 
 - [placement-per-volume](placement-per-volume.md): Placing whole volumes in distinct domains.
 - [placement-control-loop](placement-control-loop.md): One planner for locality, repair and drains.
-- [feature-measurements](feature-measurements.md): Single runs of volume commands, snapshots, clones, zones and the status page.
+- [feature-measurements](feature-measurements.md): Single runs of commands, snapshots, clones, zones, frontends, restarts, OpenStack's calls and the store.
 - [fleet-control-plane](fleet-control-plane.md): One leader for 1,800 hosts and 250,000 volumes.
 - [fleet-connections](fleet-connections.md): A host's sockets and watches in a large fleet.
 - [repair-targets](repair-targets.md): Spreading a device's repair over many hosts.

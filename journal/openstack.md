@@ -100,3 +100,18 @@ Tempest's compute and scenario tests found three faults of the sandbox, and none
 One earlier run on NBD had ended with a guest's fio making no progress for 120 s, at a load average of 130, and its logs were lost. That did not
 recur in two runs on NBD and one on vhost-user, at load averages of 80 to 220. Its cause is unknown. The demo now logs the domain's state, its
 volumes' state, and the guest's disk statistics and kernel stacks after such a stall.
+
+## The tests that Tempest skips
+
+| Tests or classes | Reason |
+|---|---|
+| `test_volume_boot_pattern`, `test_stamp_pattern`, `test_snapshot_pattern`, the three of `TestShelveInstance` | They log in to a guest over a network. |
+| `VolumesBackupsTest` (three classes), `VolumesBackupsAdminTest`, `VolumesBackupsV39Test`, `CreateVolumesFromBackupTest`, `test_snapshot_backup`, `TestVolumeBackupRestore` | No `cinder-backup` |
+| `test_extend_attached_encrypted_volume_luksv1` and `luksv2`, `test_boot_server_from_encrypted_volume_luks` and `luksv2`, `TestEncryptedCinderVolumes` (two classes), `TransferEncryptedVolumeTest` | No encrypted volume types |
+| `AttachVolumeMultiAttachTest`, `TestMultiAttachVolumeSwap`, `UpdateMultiattachVolumeNegativeTest`, `VolumeMultiattachTests` | No multi-attach |
+| `VolumeMultiBackendTest`, `VolumeRetypeWithMigrationTest`, `TestVolumeMigrateRetypeAttached` | One backend, and no migration between backends |
+| `VolumeManageAdminTest`, `SnapshotManageAdminTest` | The driver cannot adopt existing volumes or snapshots. |
+| `ConsistencyGroupsV2Test` | The driver has groups, and not that older API. |
+| `ProjectAdminTests`, `ProjectMemberTests`, `ProjectReaderTests` | They test Cinder's `enforce_scope` policy, which the demo does not enable. |
+| `test_live_migration_serial_console` | The demo has no serial console service. |
+| `test_extend_attached_volume` | NBD cannot grow. It passes with `--frontend vhost-user`. |

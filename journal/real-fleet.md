@@ -249,3 +249,17 @@ That pair compares 108 drains with 216: the write p99 was 56 ms in both, and `pr
 
 Of the 258 s, the survey took 30, the seal 33, and the writes 195. While the metadata was frozen, etcd received 12,000 calls a second, presumably each host's poll of the generation with its restore check.
 The recovery wrote only 1,100 keys a second beside them. At that rate 250,000 volumes need 11 minutes. I did not measure when the volumes served again.
+
+## Faults at 1,800 hosts
+
+While 216 hosts were draining and 24 more migrated their VMs, a machine was destroyed, a domain was partitioned for 15 s, and the leaders of
+etcd and of the placement service were killed for 15 s. One guest on each host made 40 requests a second. Three more machines were lost afterwards, unplanned.
+
+| Measure | Result |
+|---|---|
+| Checked reads during the faults; in all runs of guests; wrong ones | 2.5 million; 13.8 million; 0 |
+| Slowest write; the slowest of nine in ten uninvolved guests | 18 s; 0.15 s |
+| Commands that failed and were repeated | 52, beside 1,082 migrations |
+| Volumes with their expected content afterwards, of those checked on the 221 surviving machines | 71,588 of 71,588 |
+| Requests recorded on 1,800 further volumes up to the power cut; violations of linearizability after it | 2.5 million; 0 |
+| Volumes that `metadata recover` left unproven | 1, which had three members on lost machines |

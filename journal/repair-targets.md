@@ -21,3 +21,13 @@ I expected more copying, because a local copy that is repaired elsewhere must be
 The second half of the rule keeps those later copies from slowing the guest host's own repair. The halves were not measured separately.
 
 A volume above 280 GiB still takes over 30 minutes. Only splitting one repair over several targets would change that, and a replica lives in one store.
+
+## Repairs with 600 and 1,000 hosts before this change
+
+Simulated time until every volume has three online copies. The last two include the replacement delay.
+
+| Loss | 600 hosts | 1,000 hosts |
+|---|---|---|
+| A device | 3.3 h for 35 volumes, 7.9 TiB | 4.3 h for 37 volumes, 9.6 TiB |
+| A host | 1.8 h for 147 volumes, 29.5 TiB | 1.6 h for 144 volumes, 29.2 TiB |
+| A domain | 8.1 h for 5,790 volumes, 1,163 TiB | 8.9 h for 9,546 volumes, 1,982 TiB |
