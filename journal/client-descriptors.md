@@ -44,7 +44,7 @@ The check must not call the file's server, and the file may be from another moun
 | Option | Result |
 |---|---|
 | `fstatfs()` | Waits for the server. |
-| Require a block device or seals | The first version. An independent reviewer found that it refused btrfs, ZFS, NFS and overlayfs, so an upgrade disconnected guests whose memory was there. It accepted `fuseblk`. |
+| Require a block device or seals | The first version. An independent model reviewer found that it refused btrfs, ZFS, NFS and overlayfs, so an upgrade disconnected guests whose memory was there. It accepted `fuseblk`. |
 | Find the mount or the device in `/proc/self/mountinfo` | Mount ids differ between namespaces, and a file on btrfs or overlayfs can report a device that no mount has. |
 | Find the device in `/sys/fs/fuse/connections` | Needs that mount, which a container lacks. |
 | Refuse a file that supports polling (chosen) | FUSE implements `poll`, and the file systems that store data in the kernel do not. `EPOLL_CTL_DEL` fails with `EPERM` for those, and never calls `poll`. |

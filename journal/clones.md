@@ -42,7 +42,7 @@ The first draft marked a snapshot as being deleted, and then looked for clones. 
 the deletion of a whole volume had no mark at all. Now the check comes first.
 
 The second design kept clones out of the parent's record, so that concurrent ones never conflict. A creation rewrote the parent's name key, and a
-deletion compared it. That orders the race, but the parent's hosts then do not know of its clones. An independent reviewer showed the loss: after an
+deletion compared it. That orders the race, but the parent's hosts then do not know of its clones. An independent model reviewer showed the loss: after an
 unnoticed rollback of etcd, the parent's record still proves itself, and the clone's key is gone.
 
 So a snapshot's first clone raises a version in the parent's record, and waits until its hosts have stored it. A later clone only requires that another one's key

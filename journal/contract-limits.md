@@ -2,7 +2,7 @@
 
 ## Problem
 
-Eighteen cases were classed as limits that no design removes. An independent reviewer tried to refute each argument. Five were
+Eighteen cases were classed as limits that no design removes. An independent model reviewer tried to refute each argument. Five were
 wrong, and the review found one new fault. Each fix has a test that failed before it. The other verdicts come from reading.
 [guarantees.md](../docs/guarantees.md#exceptions) states what remains.
 

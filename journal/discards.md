@@ -15,7 +15,7 @@ No real SSD was available, so nothing here is a measurement of flash. The tests 
 | Which segments | The highest free ones, except two cleaning rounds | All. The log reuses its header segments after each checkpoint. |
 | Garbage inside segments | Not discarded | Recycling overwrites those blocks soon, and each would be one request. |
 | Preallocated files | Not discarded | A hole makes the next synced write change metadata; see [file-growth.md](file-growth.md). |
-| After an error | No more discards until the store reopens | Continuing. A reviewer noted that it would log 1,000 errors a second. |
+| After an error | No more discards until the store reopens | Continuing. A model reviewer noted that it would log 1,000 errors a second. |
 
 A segment leaves the free list during its discard, which could otherwise overtake a write. The mutation is `discard_excludes_writes`.
 

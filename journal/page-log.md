@@ -95,7 +95,7 @@ Each has a mutation in `tests/mutations/store_rules.toml`.
 1. A slow read can find its block reused for a later, uncommitted version of the same page. Blocks carry their checkpoint's number.
 2. The batch is durable before the directory changes. A converted row is therefore deleted one checkpoint later, and a reader of a row checks the directory again.
 3. Such a row would reappear when its page is deleted.
-4. A reviewer found that a write which the device loses could leave an older copy of the same page, with a valid checksum. Blocks carry their segment's generation.
+4. A model reviewer found that a write which the device loses could leave an older copy of the same page, with a valid checksum. Blocks carry their segment's generation.
 
 The crash model runs on thin, preallocated and full stores, also during conversions. Real daemons converted stores with pages in rows, and then survived 16 kills of all hosts.
 

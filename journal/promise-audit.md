@@ -453,7 +453,7 @@ saw, so a host cannot refuse an old one. The fix is to add it. No test reproduce
 **The false alarm.** A source's write was sent after its fence, and waited in its connection during a
 planned restart. `abort-migration` then returned the volume to that attachment, and the write ran. That
 is correct, but the checker took a fence as final. Since 57ba036 it allows this only for a write
-without a reply, and only after the abort. A second reviewer checked that change.
+without a reply, and only after the abort. A second model reviewer checked that change.
 
 ### Findings of the simulator
 

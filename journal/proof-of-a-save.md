@@ -31,7 +31,7 @@ The tester's five scripts for memory snapshots now end in a refusal. The watcher
 - A save by this version is refused by a hook of 0.5.0.
 - One small file stays in a data directory for each volume that was saved on the host.
 
-## Faults that an independent tester found
+## Faults that an independent model tester found
 
 | Bug | Cause | Fix | Test in `test_libvirt_instances.py` |
 |---|---|---|---|

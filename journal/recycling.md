@@ -2,7 +2,7 @@
 
 ## Problem
 
-At 80% full and 20,000 writes/s, independent reviewers measured 4.6 device bytes per guest byte: the data, 0.8 header blocks, and 2.7
+At 80% full and 20,000 writes/s, independent model reviewers measured 4.6 device bytes per guest byte: the data, 0.8 header blocks, and 2.7
 blocks that the cleaner moved. Each move also costs a read, a checksum, a copy and a map update.
 
 The shape `real` was overloaded. One profile before the drain, at scale 0.5 on 16 cores of a shared machine; cores running and waiting:

@@ -31,7 +31,7 @@ that thread saturates. So volumes stay off the stores' threads, although that ho
 
 | Option | Why not |
 |---|---|
-| `SCHED_FIFO` with polling | A reviewer measured 5 to 64 ms. |
+| `SCHED_FIFO` with polling | A model reviewer measured 5 to 64 ms. |
 | `CPUWeight=` or a negative nice value | Not measured. A unit's weight counts only inside `system.slice`, and a weight sets a share, not the wake-up latency. |
 | `SCHED_DEADLINE` | Not measured. Such a thread cannot have a restricted affinity, and stops when its runtime is spent. |
 | `RLIMIT_RTTIME` as the bound | It signals and then kills a daemon that is merely saturated. A token bucket demotes the thread instead. |

@@ -30,7 +30,7 @@ recovery awaited. In the fourth, abandoned verifications delayed a new one beyon
 
 ## An independent review
 
-A reviewer who only read the changes found that the fix for seed 50892 covered absent mounts alone. A directory whose label is unreadable
+A model reviewer who only read the changes found that the fix for seed 50892 covered absent mounts alone. A directory whose label is unreadable
 hid its store's id in the same way. The host now waits for that too, so after a recovery a dead device must be removed from `data_directory`
 before its host starts. The simulator's devices never fail an inspection, so only `node_test` covers it.
 
@@ -58,4 +58,4 @@ Two seeds failed under the stricter checks. Neither lost data.
 | 36528 | No recovery | A host, a second store and etcd were lost. The operator accepted unproven data only once every host had been surveyed, which a lost host never is. It now waits only for hosts that can return. | Operator |
 | 69743 | No progress with three members | Two hosts had swapped addresses, and an injected lag of the owner's watch outlasted the faults. The check now starts after that update, as it does after a stalled connection. Its timeout is unchanged. | Check |
 
-A reviewer accepted both changes, and noted that a run with a lost host can now also reach the exemption of a volume whose only record names a fenced attachment.
+A model reviewer accepted both changes, and noted that a run with a lost host can now also reach the exemption of a volume whose only record names a fenced attachment.

@@ -39,7 +39,7 @@ right only because `deletion_id` is random, which the model had omitted. It must
 
 - **An id was reused** (simulator, seed 81 of the first 600). A creation whose transaction had no answer was repeated after another command had
   deleted its snapshot. The id, derived from the request, then named other content. Ids are now random, and a request finds its snapshots by `request_id`.
-- **A detached volume's snapshot could be unreadable** (a reviewer's seed). Its sequence is the release, which members may keep in their tails, and
+- **A detached volume's snapshot could be unreadable** (a model reviewer's seed). Its sequence is the release, which members may keep in their tails, and
   no owner sends a commit point. A member now commits its tail when it stores the record, and reads etcd when it is asked for a snapshot that it lacks.
 - A protobuf `map` in a reply made simulations nondeterministic, because its encoding follows addresses.
 - Without a write, a sequence can be cut again. So `snapshots_decided_through` stays below it, and the owner raises it later.

@@ -77,7 +77,7 @@ It had missed these:
 
 ## Independent test
 
-A tester who had not written the code read it and found two faults. Neither returned wrong data.
+A model tester who had not written the code read it and found two faults. Neither returned wrong data.
 
 1. **Checkpoints starved map reads.** Each checkpoint invalidates the reads in flight, and checkpoints follow each other
    during a sweep or on a nearly full store. With simulated map reads of 30 ms, a read did not complete in 200 checkpoints.

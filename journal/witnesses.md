@@ -13,8 +13,8 @@ Three witnesses intersect every seal. They survive two failures only among five 
 
 | Option | Result |
 |---|---|
-| Take no lease from etcd, and change nothing else | A reviewer ran it: the fenced owner still read and wrote, through new spares. |
-| Three previously *counted* members store each change | A reviewer's prototype. Safe in 500 seeds, but 26 did not converge. Its code was not kept, so the causes below are from analysis. |
+| Take no lease from etcd, and change nothing else | A model reviewer ran it: the fenced owner still read and wrote, through new spares. |
+| Three previously *counted* members store each change | A model reviewer's prototype. Safe in 500 seeds, but 26 did not converge. Its code was not kept, so the causes below are from analysis. |
 | A majority of all listed members | Not built. Dead members stay listed until a repair ends, and would count against it. |
 | Three witnesses, recorded separately from exclusions | Chosen. The first version left 2 of 500 seeds unconverged, and 6 of 4,000. |
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-When cleaning fell behind, one timer delayed every acknowledgement of the store, by up to 250 ms. Independent reviewers saw stores alternate
+When cleaning fell behind, one timer delayed every acknowledgement of the store, by up to 250 ms. Independent model reviewers saw stores alternate
 between full speed and stalls of 230 ms. A delay limits a rate only through the writer's window, so it had to be long enough for 8 MiB in flight,
 and a guest with one write in flight paid the same.
 

@@ -1,6 +1,6 @@
 # A1: the HTTP API revealed a domain's UUID
 
-- **Found by:** an independent tester of the access rules.
+- **Found by:** an independent model tester of the access rules.
 - **Symptom:** Any local user read the UUID from `/api/volume`, and a `read-only` client from `volume show`.
   With it, an unrelated host took the domain's volumes.
 - **Cause:** The UUID was removed only for other hosts' certificates. The HTTP server calls with the placement

@@ -1,6 +1,6 @@
 # A13: the image cache served another tenant's private image
 
-- **Found by** an independent OpenStack tester, and a review of the assumptions about other software.
+- **Found by** an independent model tester of OpenStack, and a review of the assumptions about other software.
 - **Symptom:** after Glance's purge, a tenant uploaded an image with a deleted image's id, and its volume had the deleted image's content.
 - **Cause:** the id alone named the cached image.
 - **Fix:** the name has a digest of the id, hashes, size, formats and creation time. An image without a hash is not cached.

@@ -1,6 +1,6 @@
 # A3: a former owner aborted a completed migration
 
-- **Found by:** an independent tester of the access rules.
+- **Found by:** an independent model tester of the access rules.
 - **Symptom:** 30 s after a migration, the source's certificate took an unwritten volume back, and the guest
   got EPERM. It could also cancel the next migration between two other hosts.
 - **Cause:** The record keeps its predecessor, and that alone permitted the abort.

@@ -1,6 +1,6 @@
 # A7: a revoked host kept its access to etcd
 
-- **Found by:** the developers, from etcd's source.
+- **Found by:** model developers, from etcd's source.
 - **Symptom:** `cluster revoke` and `host remove` succeeded while the host could still change any key.
   A test's own etcd 3.4.23 confirmed it: the write applied before the CRL was installed, and not afterwards.
 - **Cause:** etcd 3.4.23 checks no permission in a nested transaction, so only its CRL keeps a certificate

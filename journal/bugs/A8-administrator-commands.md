@@ -1,6 +1,6 @@
 # A8: `host fence` and `host patch` ran with lower roles
 
-- **Found by:** an independent tester of the access rules.
+- **Found by:** an independent model tester of the access rules.
 - **Symptom:** A host fenced itself, and a `read-only` client's `host patch` ran the hook before it was
   denied.
 - **Cause:** The client composes both from calls that lower roles may make.

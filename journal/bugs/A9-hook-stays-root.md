@@ -1,6 +1,6 @@
 # A9: the libvirt hook stayed root
 
-- **Found by:** an independent tester of the access rules.
+- **Found by:** an independent model tester of the access rules.
 - **Symptom:** With an unknown key in `client.toml`, the hook parsed the domain's XML as root.
 - **Cause:** Every error counted as a key that root owns.
 - **Fix:** The hook then finds the host's key by its name. Without a key it becomes the owner of the link

@@ -1,6 +1,6 @@
 # G120: an interrupted revert or reimage left the volume stuck
 
-- **Found by** an independent OpenStack tester.
+- **Found by** an independent model tester of OpenStack.
 - **Symptom:** the call could not be repeated. A deletion failed, or made the half-written volume `available`.
 - **Cause:** the transfer's attachment survived, and the driver deleted a volume's snapshots first, which is refused for a rollback's target.
 - **Fix:** the label `cinder.transfer` is set during a transfer. A later transfer, connection or deletion ends the attachment of a volume that has it or is incomplete. A volume without clones is deleted by one command. The driver repeats a transfer whose host has failed, because Cinder allows no revert in the status `error`.

@@ -1,6 +1,6 @@
 # G150: acknowledged writes that only spares held could not be read
 
-- **Found by** an independent tester of the core.
+- **Found by** an independent model tester of the core.
 - **Symptom:** a volume outgrew the stores of all three full members, and its writes committed on three spares. Reads of 10 to 13 chunks
   then had no reply after 60 s, with every host up.
 - **Cause:** a read needed one member whose coverage proves the block current. Spares were never asked, and the fill that

@@ -1,6 +1,6 @@
 # G17: a rotation ignored an existing etcd
 
-- **Found by:** an independent tester of the operator's procedures.
+- **Found by:** an independent model tester of the operator's procedures.
 - **Symptom:** After `rotate-authority switch`, the first updated host could not reach etcd, and its guest
   hung.
 - **Cause:** Only the cluster's own etcd was probed.

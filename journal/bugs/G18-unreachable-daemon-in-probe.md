@@ -1,6 +1,6 @@
 # G18: the certificate probe skipped unreachable daemons
 
-- **Found by:** an independent tester of the operator's procedures.
+- **Found by:** an independent model tester of the operator's procedures.
 - **Symptom:** `cluster revoke --superseded` cut off a running host that the administrator's machine could not
   reach.
 - **Cause:** Only certificate errors counted. The rotation used the same check.

@@ -1,6 +1,6 @@
 # G198: after a restart of etcd, a daemon could stay disconnected for good
 
-**Found by** a developer, in one of 37 runs of `test_rolled_back_data_directory_of_etcd_keeps_a_former_owner_fenced` on an overloaded machine.
+**Found by** a model developer, in one of 37 runs of `test_rolled_back_data_directory_of_etcd_keeps_a_former_owner_fenced` on an overloaded machine.
 
 **Symptom.** A host resumed from a pause, and found its connection to etcd closed. Within 2 ms gRPC logged `Unable to get latest root certificates`,
 although the files had not changed. Every connection then failed with `Failed to create security handshaker`, for the two minutes that the test waited.

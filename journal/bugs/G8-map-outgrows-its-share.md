@@ -15,7 +15,7 @@ writer filled the file system. 0.4.0 does not know the holes, and would wait for
 
 **Limit.** A store lends nothing once only four free segments remain for the log and cleaning, and a raw device has nothing to lend. [The second fix](G8-map-competes-for-free-segments.md) addresses both.
 
-**Rejected.** A first fix required 6% plus 18 MiB of a new small store. It left out existing stores, and a tester noticed that it
+**Rejected.** A first fix required 6% plus 18 MiB of a new small store. It left out existing stores, and a model tester noticed that it
 refused a configuration of 0.4.0 once the disk was replaced. Taking segments back while the store runs would
 pause it again in each compaction.
 

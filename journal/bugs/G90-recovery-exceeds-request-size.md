@@ -1,6 +1,6 @@
 # G90: with many snapshots, `metadata recover` stops every guest and never finishes
 
-**Found by** three independent testers: of the limits, of backups and of OpenStack.
+**Found by** three independent model testers: of the limits, of backups and of OpenStack.
 
 **Symptom.** 256 volumes had 128 snapshots each. After `sealing`, the recovery logged `request is too large` every second, and all guests waited.
 

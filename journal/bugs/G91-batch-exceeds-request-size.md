@@ -1,6 +1,6 @@
 # G91: with many snapshots, a restarted host never serves half of its volumes
 
-**Found by** an independent tester of the limits.
+**Found by** an independent model tester of the limits.
 
 **Symptom.** A host with 256 volumes of 128 snapshots each was reloaded. Up to 126 guests never got a reply, and the host logged nothing.
 

@@ -1,6 +1,6 @@
 # G92: no recovery is possible once a host's records exceed 16 MiB
 
-**Found by** two independent testers: of the limits and of backups.
+**Found by** two independent model testers: of the limits and of backups.
 
 **Symptom.** With 14,336 small replicas on a host, each recovery failed with `frame_bytes=17247564 exceeds the limit of 16777216`, and the metadata stayed frozen.
 

@@ -1,6 +1,6 @@
 # G93: a volume with many snapshots cannot be deleted if etcd takes 50 ms
 
-**Found by** an independent tester of the limits.
+**Found by** an independent model tester of the limits.
 
 **Symptom.** With 128 snapshots and 50 ms of delay on etcd's replies, each `volume delete` failed with `the command expired before it began`.
 

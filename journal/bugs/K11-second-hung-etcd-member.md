@@ -1,6 +1,6 @@
 # K11: watches stayed on a hung etcd member for minutes
 
-**Found by** the developers, as a cost of the backoff between failovers in [real-fleet.md](../real-fleet.md).
+**Found by** model developers, as a cost of the backoff between failovers in [real-fleet.md](../real-fleet.md).
 
 **Symptom.** If the member to which a daemon had moved its watches also hung, they were stale for 30 s to 4 minutes.
 

@@ -1,6 +1,6 @@
 # K6: removed hosts that returned proved an outdated record
 
-- **Found by** a reviewer of the documented assumptions, by reading.
+- **Found by** a model reviewer of the documented assumptions, by reading.
 - **Symptom:** hosts are removed while they are down, and the volume continues without their votes. They return after a loss of etcd, and a recovery that lacks
   the new members takes their record as proven.
 - **Fix:** every data directory already records the finished removals. A member is now unseen if its host's removal is later than the record, so the volume

@@ -1,6 +1,6 @@
 # K8: after an unnoticed rollback of etcd, `volume delete` deleted an attached volume
 
-**Found by** a reviewer of the documented limits, who asked for a members' proof before every destructive command.
+**Found by** a model reviewer of the documented limits, who asked for a members' proof before every destructive command.
 
 | Command | What the members must show |
 |---|---|

@@ -1,6 +1,6 @@
 # L59: a forced deletion destroyed writes that only silent hosts had
 
-- **Found by** an independent model tester, as [L58's](L58-forced-deletion-beside-silent-hosts.md) companion. A reviewer refuted the claim that its rest has no fix.
+- **Found by** an independent model tester, as [L58's](L58-forced-deletion-beside-silent-hosts.md) companion. A model reviewer refuted the claim that its rest has no fix.
 - **Symptom:** three hosts are silent, the operator salvages the volume from a fourth, and runs `volume delete --force`. The hosts return, and delete writes that the salvage lacks.
 - **Cause:** the placement service can ask only members that answer, and a member obeyed every tombstone.
 - **Fix:** the tombstone names the salvage's last write. A member with a later one refuses it, by the predicate that the placement service uses, and raises `writes_lost`.
@@ -12,7 +12,7 @@
 - **Tests:** `test_write_that_a_salvage_has_missed_survives_the_deletion`, `ReturningMembersKeepWritesThatASalvageHasMissed`,
   `ReturningMembersObeyTheDeletionOfACompletelySalvagedVolume`, `UndoesADeletionOnlyForWritesThatItsSalvageLacks`. The mutations are in `deletion_rules.toml`.
 
-## Two gaps of that fix, found by an independent tester
+## Two gaps of that fix, found by an independent model tester
 
 - **L143:** a salvage with outdated or unreadable ranges also lacks writes *below* its end, and returning hosts deleted those. Such a salvage now names the
   hosts of the members that it could not read, in `awaited_hosts` of its last request. Their tombstones have the end 0, so they keep any write.

@@ -1,6 +1,6 @@
 # L73: a returning host acknowledged writes that were never stored
 
-- **Found by** an independent tester of snapshots and clones.
+- **Found by** an independent model tester of snapshots and clones.
 - **Symptom:** a clone's host was cut off with 16 writes waiting, and a deputy continued the flatten. When the host returned, all 16
   succeeded, reads returned the parent's data, and `volume verify` passed.
 - **Cause:** the write path completed every waiting write up to the new epoch's commit point. The deputy's copies had reused those

@@ -1,6 +1,6 @@
 # L75: an attach entered an unfinished rollback
 
-- **Found by** an independent tester of combined mechanisms.
+- **Found by** an independent model tester of combined mechanisms.
 - **Symptom:** `volume attach`, sent between a rollback's attach and its mark, succeeded a second later. The guest read a mixture of two states.
 - **Cause:** only the placement service checked `is_importing`. The host compared the epoch and the successor, which neither the mark nor a detach changes.
 - **Fix:** the claim's change of the record refuses a new attachment that is neither internal nor a transfer while the content is

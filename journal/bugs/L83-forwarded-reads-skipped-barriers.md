@@ -1,6 +1,6 @@
 # L83 and P28: forwarded reads skipped the source's barriers and limits
 
-- **Found by** an independent tester of client histories.
+- **Found by** an independent model tester of client histories.
 - **Symptom:** after a restart of the source, a prepared destination read B, A, B from one block (L83). Its reads also overtook the write of
   a closed connection, and doubled the I/O limit (P28).
 - **Cause:** a forwarded read called the owner directly. The barrier of closed connections, the limit and the wait for repeated writes are all above it.

@@ -1,6 +1,6 @@
 # L87: a late error in a retype discarded acknowledged writes
 
-- **Found by** an independent OpenStack tester, and a review of the assumptions about other software.
+- **Found by** an independent model tester of OpenStack, and a review of the assumptions about other software.
 - **Symptom:** the placement service was down at the end of a retype of an attached volume. Cinder deleted the new volume, to which the guest had written.
 - **Cause:** the docs excluded migration between backends, but an attached volume needs no os-brick connector, so Nova's swap ran. Nova takes any exception after QEMU's pivot for a failed swap.
 - **Fix:** the Nova driver refuses a swap that belongs to a migration between backends. In an administrator's swap, a failed release of the old volume is only logged, and the driver itself deletes the old attachment, with unlimited retries.

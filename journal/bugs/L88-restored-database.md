@@ -1,6 +1,6 @@
 # L88: after a restore of Cinder's database, the collection destroyed a volume in use
 
-- **Found by** an independent OpenStack tester.
+- **Found by** an independent model tester of OpenStack.
 - **Symptom:** a deleted volume with a clone reappeared in a restored database, and was written. The deletion of the clone destroyed it.
 - **Cause:** the label `cinder.state=deleted` was trusted for good.
 - **Fix:** each use removes the record of a deletion, and a row in Cinder's database vetoes the collection. See [the design](../cinder-deletion-records.md).

@@ -1,6 +1,6 @@
 # L89: the collection destroyed an unmanaged snapshot
 
-- **Found by** an independent OpenStack tester, and a review of the assumptions about other software.
+- **Found by** an independent model tester of OpenStack, and a review of the assumptions about other software.
 - **Symptom:** a snapshot was gone from remora within 10 minutes of `os-unmanage`.
 - **Cause:** the driver took a deleted row for a deletion, and Cinder also deletes the row of an unmanaged snapshot.
 - **Fix:** only `delete_snapshot` records a deletion, [in remora](../cinder-deletion-records.md). `unmanage_snapshot` labels the volume, whose deletion then keeps its unrecorded snapshots.

@@ -1,6 +1,6 @@
 # L90 and K28: an available or evacuated volume kept its writer
 
-- **Found by** an independent OpenStack tester, and a review of the assumptions about other software.
+- **Found by** an independent model tester of OpenStack, and a review of the assumptions about other software.
 - **Symptom:** if the owner's connection ended before the other one of a migration, the owner wrote to an `available` volume. A leftover connection made every evacuation fail, unfenced.
 - **Cause:** the driver inferred the owner from the last connection, and fenced only that host.
 - **Fix:** the end of the last connection fences any owner. Before an evacuation, the Nova driver deletes the instance's other attachments of the volume, so the evacuation ends the last one.

@@ -1,6 +1,6 @@
 # N47: commands accepted a revoked server certificate
 
-- **Found by:** the developers, who documented it.
+- **Found by:** model developers, who documented it.
 - **Symptom:** Commands used a placement service whose certificate was revoked.
 - **Cause:** Revocations were only in etcd, which clients cannot read.
 - **Fix:** `cluster revoke` writes `certificates/revoked-keys`. `issue`, `export`, `join` and `install` merge
@@ -20,6 +20,6 @@ The remainder is part of the contract: see the [review of the limits](../contrac
 
 **More tests:** `test_revoked_server_executes_no_command_of_a_client_without_an_update`.
 
-**Short-lived proofs** were proposed again by a reviewer, and not built. The authority's key is offline, so the signers would be hosts. A client cannot tell a revoked
+**Short-lived proofs** were proposed again by a model reviewer, and not built. The authority's key is offline, so the signers would be hosts. A client cannot tell a revoked
 host's signature either, so it needs several, and a placement service that reaches fewer hosts could then not even answer `status`. Clients would also have to accept a server of 0.5.0, which sends no proof, and
 a revoked server can claim to be one. The expected failure `test_client_without_an_update_refuses_a_revoked_server_certificate` shows the bug.

@@ -1,6 +1,6 @@
 # P31: purged snapshots and killed imports were never collected
 
-- **Found by** an independent OpenStack tester.
+- **Found by** an independent model tester of OpenStack.
 - **Symptom:** a deleted snapshot stayed if `cinder-manage db purge` ran while it had a clone. A killed import left an attached volume.
 - **Cause:** the snapshot's only record was Cinder's row. An image got its label only after the import.
 - **Fix:** the snapshot's record is [in remora](../cinder-deletion-records.md). The driver creates an image's volume with its labels, and then fills it with `volume restore`. It collects an incomplete image of its own machine under the lock, and another machine's after a day.

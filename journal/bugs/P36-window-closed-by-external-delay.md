@@ -1,6 +1,6 @@
 # P36: a delay that a volume did not cause closed its window
 
-**Found by** the maintainers, in a drain on separate machines with stolen CPU time. Databases with 2,000 to 5,000 writes/s fell seconds behind.
+**Found by** model developers, in a drain on separate machines with stolen CPU time. Databases with 2,000 to 5,000 writes/s fell seconds behind.
 
 **Cause**, inferred from the code and reproduced in a model: above a latency of 20 ms, the fair share's window fell to 16 writes for each round trip.
 

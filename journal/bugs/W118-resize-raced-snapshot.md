@@ -1,6 +1,6 @@
 # W118: a concurrent resize and snapshot exceeded `max_overcommit`
 
-- **Found by** two independent testers, of snapshots and of the store.
+- **Found by** two independent model testers, of snapshots and of the store.
 - **Symptom:** both commands succeeded, and `status` showed 1.34 at a limit of 1.
 - **Cause:** the limit counts only the largest pending result of a volume, because swaps order its commands. But the resize reserved
   once, and its swap was then applied to a record with the new snapshot.

@@ -11,7 +11,7 @@ less than an election takes. Otherwise they fail, and say that it may have been 
 
 **Test.** `test_migration_is_not_resent_after_its_leader_has_hung`.
 
-**Second fix,** from a tester's lead. `host drain`, `undrain`, `maintenance` and `remove`, `volume limit` and `copies` had the same
+**Second fix,** from a model tester's lead. `host drain`, `undrain`, `maintenance` and `remove`, `volume limit` and `copies` had the same
 defect: with the reply lost, the resent request undid a later command. They now follow the same rule, at the same cost. A waiting
 command's polls change nothing, and are still resent. So are a patch cycle's requests, which change only its own grants and drains.
 Test: `test_command_is_not_resent_after_its_reply_is_lost`.

@@ -10,7 +10,7 @@
 
 **Test.** `test_refused_migration_keeps_the_attachments_on_its_destination`.
 
-**Second fix,** from a tester's lead. With an expired mark (L51), `prepare` still adopted the attachment. It now refuses one that has a
+**Second fix,** from a model tester's lead. With an expired mark (L51), `prepare` still adopted the attachment. It now refuses one that has a
 connected client, whatever the mark's age (`test_refused_migration_with_an_expired_mark_keeps_a_connected_client`). A plain start with
 an old mark and such a client therefore fails once. An attachment without a connection is still adopted and released, as by any start.
 

@@ -18,7 +18,7 @@ In 0.5.0 a key counts like a marker: see [recorded deletions and generations](..
 
 **More tests:** `DeletionKeyOutranksOnlyAnEarlierBackupOfItsVolume`.
 
-**Two hosts sufficed.** A reviewer noted that a deletion, resize or limit succeeded once two hosts had stored it. With four or five members, a recovery
+**Two hosts sufficed.** A model reviewer noted that a deletion, resize or limit succeeded once two hosts had stored it. With four or five members, a recovery
 without those two proved the earlier record. The command now succeeds only on three hosts, or on members without which no record is proven; otherwise it reports
 an unknown outcome. That costs a failure while only two of four or five members are up, when writes wait too. `delete --force` is exempt, since it must work with any number of hosts.
 Beyond that, a recovery that lacks three hosts and etcd has no trace of the command. Tests: `LimitSucceedsOnlyIfEveryProofOfTheRecordShowsIt`, `DeletionSucceedsOnlyIfEveryProofOfTheRecordShowsIt`.

@@ -1,6 +1,6 @@
 # W92: an unfinished recovery counted as a deletion
 
-- **Found by** a developer who followed a lead: that an old backup might report a never-attached volume as deleted after a drain.
+- **Found by** a model developer who followed a lead: that an old backup might report a never-attached volume as deleted after a drain.
   That did not reproduce with an intact etcd, an empty one, or without the new hosts. A drain attaches the volume internally, so the new
   members have replicas. `test_markers_of_a_drain_do_not_delete_a_volume_that_was_never_attached` keeps it so.
 - **Symptom:** a recovery stops while it writes its keys, and etcd's revision exceeds the backup's. Its repetition

@@ -1,6 +1,6 @@
 # Guest memory on btrfs, ZFS, NFS or overlayfs was refused
 
-**Found by** an independent reviewer, before a release. The fix of [A16](A16-lingering-socket.md) had caused it.
+**Found by** an independent model reviewer, before a release. The fix of [A16](A16-lingering-socket.md) had caused it.
 
 **Cause.** To refuse FUSE, the daemon refused every memory file without a block device or seals. These file systems report no block device
 either, and libvirt keeps shared memory in a file under `/var/lib/libvirt` by default. An upgrade from 0.5.0 disconnected such guests.
