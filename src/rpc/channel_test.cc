@@ -113,7 +113,7 @@ TEST_F(ChannelTest, HeartbeatTimesOutOnlyOnceTheQueueBeforeItHasStoppedAdvancing
   EXPECT_TRUE(absl::IsDeadlineExceeded(results.back().status));
 }
 
-// G145, G165: slices expired in a source's queue, which then served them and their repetitions.
+// A source also serves expired slices, so repeating a queued slice only lengthens its queue.
 TEST_F(ChannelTest, SliceTimesOutOnlyOnceTheServerAnswersNoOtherSlice) {
   server->add_raw_handler(
       kFill, [this](Payload, Responder responder) { responders.push_back(std::move(responder)); });

@@ -356,7 +356,7 @@ class SmallStoreCleanerTest : public CleanerTest {
   }
 };
 
-// Recorded bug 30: an owner's window exceeded the free space in which backpressure acts.
+// An owner's append window must fit the free space in which backpressure acts.
 TEST_F(SmallStoreCleanerTest, AcceptsOverwritesWithinTheAppendWindow) {
   constexpr uint64_t kExtentCount = 200 * kMiB / kBlockBytes / 8;
   for (uint64_t index = 0; index < kExtentCount; ++index) write_with_retries(index * 8, 8);

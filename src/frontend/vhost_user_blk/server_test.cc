@@ -780,7 +780,6 @@ TEST_F(VhostServerTest, ChangesTheSizeTwiceOnlyForAGuestThatMissedAResizeInAnoth
   }
 }
 
-// W117
 TEST_F(VhostServerTest, GuestThatTheKeeperHasStoppedSeesALaterResize) {
   ASSERT_EQ(run_request(Command::kRead, 0, {{kDataAddress, 512}}), RequestStatus::kOk);
   server.context.executes_requests = false;
@@ -790,7 +789,6 @@ TEST_F(VhostServerTest, GuestThatTheKeeperHasStoppedSeesALaterResize) {
   EXPECT_THAT(resume_in_new_client(), testing::Contains(5 * kMiB / kSectorBytes));
 }
 
-// W184
 TEST_F(VhostServerTest, GuestWhoseUsedIndexHasWrappedSeesALaterResize) {
   constexpr int kBatchSize = 128;
   for (int count = 0; count < 1 << 16; count += kBatchSize) {
@@ -802,7 +800,6 @@ TEST_F(VhostServerTest, GuestWhoseUsedIndexHasWrappedSeesALaterResize) {
   EXPECT_THAT(resume_in_new_client(), testing::Contains(5 * kMiB / kSectorBytes));
 }
 
-// G112
 TEST_F(VhostServerTest, IgnoresAWriteToTheConfiguration) {
   const ConfigRange range{offsetof(DeviceConfig, has_write_cache), /*size_bytes=*/1};
   client.send(TestClient::make_message(RequestType::kSetConfig, range, uint8_t{1}));

@@ -157,7 +157,7 @@ TEST_P(FillTest, NoSliceIsCancelledWhileAllSourcesAreBusy) {
   EXPECT_GT(fill->get_totals().byte_count, 0);
 }
 
-// G165: each slice expired in the source's queue, and its repetition joined the end of that queue.
+// A slice that expired in the source's queue would be repeated at its end, and never complete.
 TEST_P(FillTest, CompletesAlthoughTheSourcesQueueOutlastsTheTimeout) {
   CopyRateController slow_controller{process, {16 * kKiB, 16 * kKiB}};
   CopyThrottle slow_throttle{process, slow_controller};
