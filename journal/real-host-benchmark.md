@@ -82,3 +82,16 @@ Two spares cost nothing measurable on tmpfs. Three alternating runs:
 |---|---|---|
 | `small` | 0.89 (0.69 to 1.03) | 0.88 (0.54 to 1.32) |
 | `large` | 0.59 (0.58 to 0.77) | 0.66 (0.59 to 0.77) |
+
+## Running 0.4.1 on the rig
+
+Release 0.4.1 keeps a small map in RocksDB's cache whatever the settings, and fails the check of `cold`. A patch that changes no default fixes that. The release then gets eight times its own default cache:
+
+```sh
+git worktree add ../0.4.1 fafb015
+patch -d ../0.4.1 -p1 < bench/real/cold_map_0.4.1.patch && ../0.4.1/scripts/build.sh
+sudo /usr/bin/python3 -m bench.real --output-directory results \
+  --build build/release --build ../0.4.1/build/release
+```
+
+With `--reserved-cores`, the driver pins that release's threads itself.
