@@ -356,3 +356,42 @@ def test_revert_finishes_after_the_crash_of_its_host(cluster, cinder):
         return hosts
     wait_until(kill_host_in_revert)
     assert read_prefix(cluster, volume) == b"x" * 512
+
+
+@pytest.mark.parametrize("action", ["attach", "reimage", "import"])
+def test_call_is_repeated_while_its_host_restarts(cluster, cinder, action):
+    volume, image = cinder.create_volume(), make_image(b"image")
+    cluster.kill("host0")
+    wait_until(lambda: not cluster.get_host("host0")["is_up"], description="host0 to be down")
+
+    def restart_host(delay_s):
+        if not cluster.get_host("host0")["is_up"]:
+            cluster.restart("host0")
+            wait_until(lambda: cluster.get_host("host0")["is_up"], description="host0 to be up")
+        time.sleep(delay_s)
+    with patch("remora_openstack.cli.time", SimpleNamespace(sleep=restart_host)):
+        if action == "attach":
+            cinder.create_attachment(volume, "host0")
+            assert cluster.run(f"volume show {volume.name}")["owner"] == "host0"
+            return
+        if action == "reimage":
+            cinder.reimage_volume(volume, image)
+        else:
+            volume = cinder.create_volume(image)
+    assert read_prefix(cluster, volume) == b"image"
+
+
+def test_revert_is_repeated_if_its_host_fails_before_the_first_write(cluster, cinder):
+    volume = cinder.create_volume()
+    snapshot = cinder.create_snapshot(volume)
+    cinder.reimage_volume(volume, make_image(b"image"))
+    attempt_indexes = itertools.count()
+
+    def run_command(cli, *arguments, **options):
+        if arguments[1] == "rollback" and next(attempt_indexes) == 0:
+            cluster.run(f"volume attach {volume.name} --host host1")
+            raise CommandError(arguments, "failed_precondition", '"count changes" call failed')
+        return run_command_once(cli, *arguments, **options)
+    with patch.object(Cli, "run_command_once", run_command):
+        cinder.driver.revert_to_snapshot(None, volume, snapshot)
+    assert read_prefix(cluster, volume) == b""

@@ -33,13 +33,7 @@ def run_transfer(cli: Cli, name: str, *arguments: str) -> None:
     def run_attempt() -> Json:
         ensure_detached(cli, cli.run_command("volume", "show", name))
         cli.run_command("volume", "label", name, f"{TRANSFER_LABEL_KEY}=running")
-        try:
-            return cli.run_command_once(*arguments)
-        except CommandError as error:
-            # A host's failure has this code, and Cinder cannot repeat a revert that has failed.
-            if error.code == "failed_precondition" and cli.find_volume(name).get("is_importing"):
-                raise CommandError(arguments, "aborted", str(error)) from error
-            raise
+        return cli.run_host_command_once(*arguments)
     retry_transient_errors(run_attempt)
     cli.run_command("volume", "label", name, f"--remove={TRANSFER_LABEL_KEY}")
 

@@ -22,6 +22,7 @@ class CommandError(Exception):
     def __init__(self, arguments: Collection[str], code: str, message: str) -> None:
         super().__init__(f"remora {' '.join(arguments)}: {code}: {message}")
         self.code = code
+        self.is_transient = code in TRANSIENT_ERROR_CODES
 
 
 def retry_transient_errors(run_attempt: Callable[[], Json]) -> Json:
@@ -29,7 +30,7 @@ def retry_transient_errors(run_attempt: Callable[[], Json]) -> Json:
         try:
             return run_attempt()
         except CommandError as error:
-            if error.code not in TRANSIENT_ERROR_CODES:
+            if not error.is_transient:
                 raise
         time.sleep(delay_s)
     return run_attempt()
@@ -68,6 +69,14 @@ class Cli:
         if output["error"]["code"] in ignored_codes:
             return {}
         raise CommandError(arguments, output["error"]["code"], output["error"]["message"])
+
+    def run_host_command_once(self, *arguments: str, ignored_codes: Collection[str] = ()) -> Json:
+        """For a command that needs one host, whose restart has the same code as a refusal."""
+        try:
+            return self.run_command_once(*arguments, ignored_codes=ignored_codes)
+        except CommandError as error:
+            error.is_transient |= error.code == "failed_precondition"
+            raise
 
     def find_volume(self, name: str) -> Json:
         """Returns {} if the volume does not exist."""

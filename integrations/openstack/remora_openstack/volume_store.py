@@ -123,11 +123,11 @@ class VolumeStore:
             self._remove_incomplete_image(name)
             with fetch_image() as path:
                 # Unlike `volume import`, this labels the volume from the start.
-                self._cli.run_command(
+                retry_transient_errors(lambda: self._cli.run_host_command_once(
                     "volume", "create", name, f"--size={os.path.getsize(path)}",
                     f"--host={self._host}", f"--label={STATE_LABEL_KEY}=image",
                     f"--label={IMPORT_HOST_LABEL_KEY}={self._host}",
-                    f"--label={IMPORT_TIME_LABEL_KEY}={int(time.time())}", ignored_codes=EXISTS)
+                    f"--label={IMPORT_TIME_LABEL_KEY}={int(time.time())}", ignored_codes=EXISTS))
                 self.write_image(name, path)
             self.create_snapshots([snapshot])
             self._create_clone(snapshot, spec)
@@ -156,13 +156,17 @@ class VolumeStore:
                                "a revert or reimage of the volume has not finished; repeat it")
         attachments.remove_transfer_attachment(self._cli, volume)
         record_connection()
-        try:
-            self._cli.run_command("volume", "attach", name, f"--host={host}")
-        except CommandError as error:
-            # After a transient error, an owner may be the result of this unfinished command.
-            if (error.code != "failed_precondition"
-                    or self._cli.run_command("volume", "show", name)["owner"] is None):
-                raise
+
+        def run_attempt() -> Json:
+            try:
+                return self._cli.run_host_command_once("volume", "attach", name, f"--host={host}")
+            except CommandError as error:
+                # After a transient error, an owner may be the result of this unfinished command.
+                if (error.code != "failed_precondition"
+                        or self._cli.run_command("volume", "show", name)["owner"] is None):
+                    raise
+                return {}
+        retry_transient_errors(run_attempt)
 
     def disconnect_host(self, name: str, host: str, connected_hosts: Sequence[str]) -> None:
         attachments.disconnect_host(self._cli, name, host, connected_hosts)
