@@ -132,6 +132,27 @@ def test_superseded_certificates_of_all_daemons_are_revoked_under_load(deploymen
     volume.wait_until_converged()
 
 
+def test_machine_is_replaced_as_devices_md_describes(deployment):
+    administrator, machine = deployment.administrator, deployment.get_machine("host1")
+    guest = create_filled_guest(administrator, MIB)
+    old_address = tomllib.loads((machine.directory / "node.toml").read_text())["listen_address"]
+    deployment.kill("host1")
+    shutil.rmtree(machine.directory.parent)
+    path = deployment.join("host1", "host", deployment.issue("host host1"),
+                           deployment.get_host_options("host1"))
+    path.write_text(f'replaced_address = "{old_address}"\n{path.read_text()}')
+    deployment.start("host1")
+    deployment.wait_until_up("host1")
+    with pytest.raises(CommandError, match="the revocation is incomplete"):
+        administrator.run("cluster revoke host1 --superseded")
+    update_etcd(deployment)
+    administrator.wait_for_leader()
+    assert administrator.run("cluster revoke host1 --superseded")["is_complete"]
+    guest.write()
+    guest.volume.wait_until_converged()
+    guest.check_content()
+
+
 def test_authority_is_rotated_under_load(deployment):
     administrator = deployment.administrator
     client = Cluster(deployment.issue("client alice --role administrator"))

@@ -92,6 +92,35 @@ def test_guest_still_reconnects_after_a_crash_while_it_was_paused(cluster, machi
     assert read_block(machine, "vdb") == "resumed"
 
 
+def test_guest_that_resumes_without_a_daemon_and_keeper_regains_its_disk(cluster, machines):
+    volume = Volume(cluster, "vdb", MIB)
+    machine = ClusterGuest(machines, [volume], "vhost-user", "host0").machine
+    write_block(machine, "vdb", "initial")
+
+    def is_disconnected():
+        return any(device["filename"].startswith("disconnected:") and ".vblk" in device["filename"]
+                   for device in machine.monitor.call("query-chardev"))
+    machine.monitor.call("stop")
+    kill_daemon_and_keeper(cluster, "host0")
+    wait_until(is_disconnected, description="the disconnection")
+    machine.monitor.call("cont")
+    cluster.restart("host0")
+    wait_until(lambda: not is_disconnected(), description="the reconnection")
+    writer_id = machine.start_command(WRITE_COMMAND)
+    with expect_bug("G229", TimeoutError):
+        try:
+            machine.wait_for_command(writer_id, timeout_s=3)
+        except TimeoutError:
+            # The documented remedy must work. Its own timeout is not the expected failure.
+            machine.monitor.call("stop")
+            machine.monitor.call("cont")
+            try:
+                machine.wait_for_command(writer_id)
+            except TimeoutError:
+                pytest.fail("the write did not complete after another stop and cont")
+            raise
+
+
 def test_memory_is_correct_if_a_supervised_daemon_is_killed_with_its_keeper(cluster, machines,
                                                                             cleanup):
     supervisor = test_stop_order.Supervisor(cluster, cleanup)
