@@ -8,20 +8,31 @@ class GrantFixture : public ServiceFixture {
   // Returns "granted", or the risk.
   std::string request_grant(const std::string& host) {
     request.set_host(host);
-    const proto::HostReadiness readiness = call(rpc::kStartMaintenance, request).value();
+    const proto::HostReadiness readiness =
+        call(rpc::kStartMaintenance, request, leader_name).value();
     return readiness.is_ready() ? "granted" : readiness.control_plane_risk();
   }
 
   std::vector<std::string> list_safe_hosts() {
     std::vector<std::string> names;
-    const proto::ClusterStatus status = get_status();
+    const proto::ClusterStatus status = call(rpc::kGetClusterStatus, {}, leader_name).value();
     for (const auto& host : status.hosts()) {
       if (host.is_safe_to_reboot()) names.push_back(host.name());
     }
     return names;
   }
 
+  std::vector<std::string> list_condition_messages(const std::string& code) {
+    std::vector<std::string> messages;
+    const proto::ClusterStatus status = call(rpc::kGetClusterStatus, {}, leader_name).value();
+    for (const proto::Condition& condition : status.conditions()) {
+      if (condition.code() == code) messages.push_back(condition.message());
+    }
+    return messages;
+  }
+
   proto::StartMaintenanceRequest request;
+  std::string leader_name = "placement0";
 };
 
 // host0 to host2 run etcd. host3 and host4 run placement, on addresses other than their own.
@@ -97,6 +108,36 @@ TEST_F(ControlPlaneGuardTest, FailureOfAnotherEtcdMemberMakesAGrantUnsafe) {
   EXPECT_THAT(get_status().DebugString(), testing::HasSubstr("do not reboot it: online etcd"));
 }
 
+TEST_F(ControlPlaneGuardTest, GrantThatIsUnsafeForAVolumeAndEtcdHasOneCondition) {
+  add_guest("db", "host5");
+  scheduler.run_for(1s);
+  ASSERT_THAT(list_hosts("db"), testing::UnorderedElementsAre("host5", "host0", "host1"));
+  ASSERT_EQ(request_grant("host0"), "granted");
+  stop_host("host1");
+  hosts.at("host1").store.set_reachable(false);
+  scheduler.run_for(4s);
+  EXPECT_THAT(list_condition_messages("maintenance_unsafe"),
+              testing::ElementsAre(testing::ContainsRegex("volume db .* online etcd members")));
+}
+
+TEST_F(ControlPlaneGuardTest, StatusExplainsWhyTheHostOfANewLeaderIsNotSafeToReboot) {
+  start_instance("placement2");
+  instances.at("placement2").process.pause();
+  request.add_placement_endpoints("placement2:1");
+  ASSERT_EQ(request_grant("host4"), "granted");
+  instances.at("placement0").process.crash();
+  scheduler.run_for(15s);
+  instances.at("placement2").process.resume();
+  scheduler.run_for(5s);
+  leader_name = "placement1";
+  EXPECT_THAT(list_safe_hosts(), testing::IsEmpty());
+  EXPECT_THAT(list_condition_messages("host_in_maintenance"),
+              testing::ElementsAre(testing::ContainsRegex(
+                  "online placement instances .* `remora host maintenance host4`")));
+  ASSERT_EQ(request_grant("host4"), "granted");
+  EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host4"));
+}
+
 TEST_F(ControlPlaneGuardTest, FailureOfTheStandbyEndsTheLabelOfTheLeadersHost) {
   ASSERT_EQ(request_grant("host3"), "granted");
   EXPECT_THAT(list_safe_hosts(), testing::ElementsAre("host3"));
@@ -128,12 +169,7 @@ TEST_F(ControlPlaneGuardTest, DrainedHostWithAServiceIsSafeToRebootOnlyWithAGran
 TEST_F(ControlPlaneGuardTest, FailedEtcdMemberDegradesTheHealthUnlessItsHostHasAGrant) {
   const auto list_messages = [this] {
     scheduler.run_for(3s);
-    std::vector<std::string> messages;
-    const proto::ClusterStatus status = get_status();
-    for (const proto::Condition& condition : status.conditions()) {
-      if (condition.code() == "etcd_member_down") messages.push_back(condition.message());
-    }
-    return messages;
+    return list_condition_messages("etcd_member_down");
   };
   EXPECT_THAT(list_messages(), testing::IsEmpty());
   hosts.at("host0").store.set_reachable(false);

@@ -194,6 +194,22 @@ TEST_F(MaintenanceTest, HostThatExceedsItsDowntimeIsReplaced) {
   EXPECT_EQ(get_status().health(), proto::HEALTH_DEGRADED);
 }
 
+TEST_F(MaintenanceTest, MaxDowntimeAppliesBelowTheReplacementDelayButItsDefaultDoesNot) {
+  replacement_delay = 2h;
+  start_instance("placement0");
+  scheduler.run_for(15s);
+  start_cluster(6);
+  ASSERT_EQ(request_grant("host1"), "granted");
+  stop_host("host1");
+  scheduler.run_for(70min);
+  EXPECT_THAT(list_hosts("db"), Contains("host1"));
+  proto::StartMaintenanceRequest request = make_request("host1");
+  request.set_max_downtime_seconds(60);
+  ASSERT_TRUE(call(rpc::kStartMaintenance, request).ok());
+  scheduler.run_for(30s);
+  EXPECT_THAT(list_hosts("db"), Not(Contains("host1")));
+}
+
 TEST_F(MaintenanceTest, RepeatedCallsUndoNoLaterCommand) {
   start_cluster();
   proto::StartMaintenanceRequest request = make_request("host1");

@@ -80,6 +80,32 @@ TEST_F(PlacementServiceTest, HostThatRewritesItsRecordDuringACommandIsNotReporte
   EXPECT_THAT(call(rpc::kListEvents, request)->events(), SizeIs(1));
 }
 
+TEST_F(PlacementServiceTest, HostEventsAlternateAcrossAChangeOfTheLeader) {
+  add_hosts(4);
+  start_instance("placement1");
+  stop_host("host0");
+  stop_host("host1");
+  scheduler.run_for(15s);
+  instances.at("placement0").process.crash();
+  start_host("host1");
+  stop_host("host2");
+  scheduler.run_for(15s);
+  start_host("host0");
+  start_host("host2");
+  scheduler.run_for(5s);
+  const auto list_actions = [this](const std::string& host) {
+    proto::ListEventsRequest request;
+    request.set_host(host);
+    const auto response = call(rpc::kListEvents, request, "placement1").value();
+    std::vector<std::string> actions;
+    for (const proto::Event& event : response.events()) actions.push_back(event.action());
+    return actions;
+  };
+  for (const char* host : {"host0", "host1", "host2"})
+    EXPECT_THAT(list_actions(host), ElementsAre("host up", "host down")) << host;
+  EXPECT_THAT(list_actions("host3"), ElementsAre());
+}
+
 TEST_F(PlacementServiceTest, CreatesThreeFullMembersAndTwoSpares) {
   add_hosts(5);
   ASSERT_TRUE(create_volume("db", "host4").ok());

@@ -61,6 +61,25 @@ TEST_F(VolumeListingTest, SearchFindsLabelsStatesHostsAndConditions) {
   expect_match("owner_down", "db");
 }
 
+TEST_F(VolumeListingTest, SearchFindsLocalityAndIgnoresTheCaseOfNonAsciiVmNames) {
+  add_hosts(4);
+  add_guest("db", "host1");
+  ASSERT_TRUE(create_volume("logs").ok());
+  change_volume(get_record("db").id(), [](auto& record) {
+    record.mutable_attachment()->mutable_vm()->set_name("Äther-Сервер");
+  });
+  scheduler.run_for(3s);
+  request.mutable_order();
+  for (const char* text : {"Äther", "äTHER-сЕРВЕР", "Local"}) {
+    request.set_search_text(text);
+    EXPECT_THAT(list_names(1), ElementsAre("db")) << text;
+  }
+  for (const char* text : {"Öther", "remote"}) {
+    request.set_search_text(text);
+    EXPECT_THAT(list_names(0), ElementsAre()) << text;
+  }
+}
+
 TEST_F(VolumeListingTest, RelatedHostIncludesAnOwnerWithoutAMember) {
   add_hosts(5);
   ASSERT_TRUE(create_volume("db", "", 10 * kGiB).ok());

@@ -169,7 +169,8 @@ void add_host_commands(CLI::App& app, CommonArguments& common, HostArguments& ho
       maintenance.add_flag("--end", host.ends_maintenance, "End the maintenance, or its request");
   maintenance.add_flag("--wait", host.waits, "With --end: return when the host has caught up");
   add_parsed_option(maintenance, "--max-downtime", "SECONDS", host.max_downtime, parse_seconds,
-                    "Replace the host's replicas if it is down this long (default 3600)")
+                    "Replace the host's replicas if it is down this long (default 3600, or a "
+                    "longer replacement delay)")
       ->excludes(end);
   maintenance
       .add_flag("--allow-attached", host.allows_attached_volumes,

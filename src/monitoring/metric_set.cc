@@ -30,10 +30,14 @@ prometheus::ClientMetric& MetricSet::add_sample(prometheus::MetricType type, con
                                                 const char* help, const Labels& labels) {
   const auto [entry, is_new] = family_indexes_.try_emplace(name, families_.size());
   if (is_new) families_.push_back({std::string("remora_") + name, help, type, {}});
-  prometheus::ClientMetric& sample = families_[entry->second].metric.emplace_back();
+  prometheus::ClientMetric sample;
   sample.label = common_labels_;
   sample.label.insert(sample.label.end(), labels.begin(), labels.end());
-  return sample;
+  auto& samples = families_[entry->second].metric;
+  const size_t index =
+      sample_indexes_.try_emplace({entry->second, sample.label}, samples.size()).first->second;
+  if (index == samples.size()) samples.emplace_back();
+  return samples[index] = std::move(sample);
 }
 
 }  // namespace remora::monitoring

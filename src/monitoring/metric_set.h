@@ -10,7 +10,8 @@
 
 namespace remora::monitoring {
 
-// The samples of one scrape, grouped into families.
+// The samples of one scrape, grouped into families. A sample replaces an earlier one with the same
+// name and labels, because the format allows each series only once.
 class MetricSet {
  public:
   using Labels = std::vector<prometheus::ClientMetric::Label>;
@@ -43,6 +44,7 @@ class MetricSet {
   Labels common_labels_;
   std::vector<prometheus::MetricFamily> families_;
   std::map<std::string, size_t> family_indexes_;
+  std::map<std::pair<size_t, Labels>, size_t> sample_indexes_;  // By family index and labels.
 };
 
 double convert_to_seconds(uint64_t duration_ns);

@@ -4,11 +4,10 @@
 
 namespace remora::placement {
 
-Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
-               metadata::EventRecorder& events, LeaderElection& election,
-               const PlacementOptions& options)
+Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store, EventLog& event_log,
+               LeaderElection& election, const PlacementOptions& options)
     : store_(loop, store),
-      host_events_(events),
+      host_events_(event_log),
       monitor_(loop, network, store_, hosts_, options.host_replacement_delay, options.domain_groups,
                {.on_cache_update = [this] { start_if_ready(); },
                 .on_host_change = std::bind_front(&Leader::handle_host_change, this),
@@ -45,7 +44,8 @@ Leader::Leader(EventLoop& loop, Network& network, KeyValueStore& store,
               std::bind_front(&LeaderElection::get_leased_revision, &election),
               std::bind_front(&LeaderElection::get_lease, &election)),
       overcommit_(hosts_, monitor_, catalog_, options.max_overcommit),
-      context_{loop, store_, hosts_, monitor_, catalog_, events, arrivals_, tokens_, overcommit_},
+      context_{loop,      store_,  hosts_,     monitor_, catalog_, event_log.get_recorder(),
+               arrivals_, tokens_, overcommit_},
       reconciler_(context_, options.host_replacement_delay, options.step_interval),
       balancer_(context_, reconciler_, options.host_replacement_delay),
       maintenance_(context_, std::bind_front(&Leader::handle_host_change, this),
@@ -67,7 +67,10 @@ void Leader::take_over() {
 // Planning waits until every host was polled once: before that, all of them seem down.
 void Leader::start_if_ready() {
   if (!is_elected_ || !is_ready() || std::exchange(is_started_, true)) return;
-  monitor_.poll_all_hosts([this] { reconciler_.start(); });
+  monitor_.poll_all_hosts([this] {
+    host_events_.start(hosts_, monitor_.list_hosts());
+    reconciler_.start();
+  });
   dependents_.start();
   member_refresher_.start();
 }

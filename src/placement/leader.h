@@ -24,7 +24,7 @@ namespace remora::placement {
 // abandons the commands in progress; the next leader continues from etcd and the hosts' reports.
 class Leader {
  public:
-  Leader(EventLoop& loop, Network& network, KeyValueStore& store, metadata::EventRecorder& events,
+  Leader(EventLoop& loop, Network& network, KeyValueStore& store, EventLog& event_log,
          LeaderElection& election, const PlacementOptions& options);
 
   void take_over();

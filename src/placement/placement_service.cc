@@ -267,8 +267,7 @@ class PlacementService::Instance {
   }
 
   std::unique_ptr<Leader> create_leader() {
-    return std::make_unique<Leader>(loop_, network_, store_, event_log_.get_recorder(), *election_,
-                                    options_);
+    return std::make_unique<Leader>(loop_, network_, store_, event_log_, *election_, options_);
   }
 
   EventLoop& loop_;

@@ -42,7 +42,7 @@ export class PagedTable {
 
   getQuery() {
     return {
-      substring: this.#searchBox.value.trim().toLowerCase(),
+      substring: this.#searchBox.value.trim(),
       sortKey: this.#columns[this.#sortIndex].sortKey,
       isDescending: this.#isDescending,
       offset: this.#offset,
@@ -70,7 +70,8 @@ export class PagedTable {
   renderItems(items, getText) {
     this.onChange = () => this.renderItems(items, getText);
     const {substring, sortKey, isDescending, offset} = this.getQuery();
-    const matches = items.filter(item => getText(item).toLowerCase().includes(substring))
+    const pattern = substring.toLowerCase();
+    const matches = items.filter(item => getText(item).toLowerCase().includes(pattern))
         .sort((left, right) => compareValues(sortKey(left), sortKey(right)));
     if (isDescending) matches.reverse();
     this.renderPage(matches.slice(offset, offset + PAGE_SIZE), matches.length);

@@ -46,6 +46,16 @@ void add_source_wait_reasons(proto::HostStatus& host) {
   }
 }
 
+// Appends `message` to the host's condition of `type`, or adds that condition.
+void report_host_condition(proto::ClusterStatus& status, const ConditionType& type,
+                           const std::string& host, const std::string& message) {
+  for (proto::Condition& condition : *status.mutable_conditions()) {
+    if (condition.host() == host && condition.code() == type.code)
+      return condition.set_message(condition.message() + "; " + message);
+  }
+  add_condition(status, type, message).set_host(host);
+}
+
 }  // namespace
 
 void HostCommands::set_draining(const proto::SetHostDrainingRequest& request,
@@ -338,8 +348,17 @@ void HostCommands::describe_cluster(const absl::Status& etcd_status,
         std::ranges::find(*status->mutable_hosts(), name, &proto::ClusterStatus::Host::name);
     if (host == status->mutable_hosts()->end()) continue;
     host->clear_is_safe_to_reboot();
-    if (host->is_up() && !failed_etcd_members.empty())
-      add_condition(*status, kMaintenanceUnsafe, "do not reboot it: " + risk).set_host(name);
+    if (!host->is_up()) continue;
+    if (failed_etcd_members.empty()) {
+      // No warning: the grant may be for a daemon's restart, or the standbys may only be unknown.
+      report_host_condition(
+          *status, kHostInMaintenance, name,
+          fmt::format(
+              "it is not known to be safe to reboot: {}; `remora host maintenance {}` checks again",
+              risk, name));
+    } else {
+      report_host_condition(*status, kMaintenanceUnsafe, name, "do not reboot it: " + risk);
+    }
   }
   progress_.describe_copies(*status);
   std::vector<std::string> draining_hosts;

@@ -11,7 +11,7 @@
 namespace remora::placement {
 namespace {
 
-constexpr uint32_t kDefaultMaxDowntimeSeconds = 3600;
+constexpr Duration kDefaultMaxDowntime = 3600s;  // Or the replacement delay, if that is longer.
 constexpr size_t kHostsPerSlice = 8;
 
 absl::Status make_ended_error(const std::string& host) {
@@ -24,7 +24,7 @@ bool is_held_by(const MaintenanceRegistry::Entry& entry, uint64_t cycle_id) {
 }
 
 // Fails with kAlreadyExists if `request` is from a patch cycle, and another one holds `entry`.
-absl::Status add_holder(const proto::StartMaintenanceRequest& request,
+absl::Status add_holder(const proto::StartMaintenanceRequest& request, Duration replacement_delay,
                         MaintenanceRegistry::Entry& entry) {
   const uint64_t cycle_id = request.cycle_id();
   if (request.is_repeated()) {
@@ -32,7 +32,7 @@ absl::Status add_holder(const proto::StartMaintenanceRequest& request,
   }
   if (!entry) {
     entry.emplace().set_state(proto::MAINTENANCE_STATE_REQUESTED);
-    entry->set_max_downtime_seconds(kDefaultMaxDowntimeSeconds);
+    entry->set_max_downtime_seconds(std::max(kDefaultMaxDowntime, replacement_delay) / 1s);
     entry->set_ends_with_cycle(true);
   }
   if (cycle_id == 0) {
@@ -84,7 +84,7 @@ void MaintenanceCommands::start_maintenance(const proto::StartMaintenanceRequest
       return !is_held_by(entry, request.cycle_id()) &&
                      is_reserved_by_other_cycle(request.host(), request.cycle_id())
                  ? absl::AlreadyExistsError("another patch cycle has reserved the host")
-                 : add_holder(request, entry);
+                 : add_holder(request, context_.monitor.get_replacement_delay(), entry);
     };
     registry_.run_command(
         host->name, deadline, change,

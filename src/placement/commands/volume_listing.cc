@@ -4,6 +4,9 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <clocale>
+#include <cwchar>
+#include <cwctype>
 
 #include "metadata/clones.h"
 #include "metadata/labels.h"
@@ -46,6 +49,20 @@ bool has_member_on(const proto::VolumeRecord& record, std::string_view host) {
   return std::ranges::count(record.members(), host, &proto::Member::host) > 0;
 }
 
+// Takes UTF-8.
+std::wstring convert_to_upper_case(const std::string& text) {
+  static const locale_t kUtf8Locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  const locale_t previous_locale = uselocale(kUtf8Locale);
+  std::wstring result(text.begin(), text.end());
+  const char* input = text.c_str();
+  std::mbstate_t state{};
+  result.resize(
+      std::min(std::mbsrtowcs(result.data(), &input, result.size(), &state), result.size()));
+  for (wchar_t& character : result) character = static_cast<wchar_t>(std::towupper(character));
+  uselocale(previous_locale);
+  return result;
+}
+
 bool matches_search(const proto::VolumeRecord& record, const VolumeCondition& condition,
                     const std::string& search_text) {
   const std::string text = absl::AsciiStrToLower(search_text);
@@ -55,7 +72,12 @@ bool matches_search(const proto::VolumeRecord& record, const VolumeCondition& co
   const auto is_named_member = [&](const proto::Member& member) {
     return absl::EqualsIgnoreCase(member.host(), text);
   };
-  return contains_text(record.name()) || contains_text(record.attachment().vm().name()) ||
+  // Only a VM's name can have characters outside ASCII.
+  const std::string& vm_name = record.attachment().vm().name();
+  return contains_text(record.name()) ||
+         (!vm_name.empty() &&
+          convert_to_upper_case(vm_name).find(convert_to_upper_case(text)) != std::wstring::npos) ||
+         (has_guest(record) && text == (condition.is_local ? "local" : "remote")) ||
          std::ranges::any_of(record.labels(), contains_text) ||
          (condition.type != nullptr && contains_text(condition.type->code)) ||
          absl::EqualsIgnoreCase(proto::VolumeState_Name(get_state(record)),

@@ -50,12 +50,27 @@ void EventLog::apply_changes() {
   }
   if (!queued_changes_.empty()) return apply_timer_.start(100us, [this] { apply_changes(); });
   is_loaded_ = true;
+  for (auto& callback : std::exchange(load_callbacks_, {})) callback();
   delete_oldest_events();
+}
+
+void EventLog::call_when_loaded(Callback<void()> done) {
+  if (is_loaded_) return done();
+  load_callbacks_.push_back(std::move(done));
+}
+
+bool EventLog::is_host_logged_as_down(const std::string& host) const {
+  const auto entry = host_states_.find(host);
+  return entry != host_states_.end() && entry->second.is_down;
 }
 
 // The watch may deliver the start of a command after its outcome was recorded here.
 void EventLog::merge_event(const std::string& key, proto::Event event) {
   if (event.outcome() == proto::Event::OUTCOME_UNKNOWN && events_.contains(key)) return;
+  if (event.action() == kHostUpAction || event.action() == kHostDownAction) {
+    HostState& state = host_states_[event.host()];
+    if (key > state.event_key) state = {key, event.action() == kHostDownAction};
+  }
   events_[key] = std::move(event);
 }
 

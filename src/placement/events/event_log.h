@@ -4,10 +4,14 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "metadata/event_recorder.h"
 
 namespace remora::placement {
+
+inline constexpr const char* kHostUpAction = "host up";
+inline constexpr const char* kHostDownAction = "host down";
 
 // A watched copy of the event log in etcd, which it keeps bounded by deleting the oldest events.
 // Every placement instance has one, so a new leader lists events at once.
@@ -27,8 +31,17 @@ class EventLog {
   // Fails with kUnavailable until the log is loaded.
   absl::StatusOr<proto::ListEventsResponse> list_events(
       const proto::ListEventsRequest& request) const;
+  // `done` may run inside the call.
+  void call_when_loaded(Callback<void()> done);
+  // True if the host's newest event of the two above is kHostDownAction.
+  bool is_host_logged_as_down(const std::string& host) const;
 
  private:
+  struct HostState {
+    std::string event_key;
+    bool is_down = false;
+  };
+
   void queue_changes(const WatchUpdate& update);
   void apply_changes();
   void merge_event(const std::string& key, proto::Event event);
@@ -37,6 +50,8 @@ class EventLog {
   KeyValueStore& store_;
   const size_t capacity_;
   std::map<std::string, proto::Event, std::less<>> events_;  // By key, and thus by time.
+  std::map<std::string, HostState> host_states_;
+  std::vector<Callback<void()>> load_callbacks_;
   std::deque<KeyValue> queued_changes_;
   Timer apply_timer_;
   bool is_loaded_ = false;

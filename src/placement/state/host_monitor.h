@@ -41,6 +41,7 @@ class HostMonitor {
   bool is_loaded() const { return records_.is_loaded() && policies_.is_loaded(); }
   bool is_registered(const std::string& name) const { return hosts_.contains(name); }
   std::vector<std::string> list_hosts() const;
+  Duration get_replacement_delay() const { return replacement_delay_; }
   // The host is registered.
   const proto::HostRecord& get_record(const std::string& name) const;
 

@@ -142,7 +142,8 @@ struct HostView {
   void apply_report(const proto::HostReport& report, Instant time, Duration replacement_delay);
   // True if the host, or a store of it, that has been away since `since` must be replaced.
   bool is_overdue(Instant since, Instant now, Duration replacement_delay) const {
-    return now - std::max(since, maintenance_end_time) >= std::max(replacement_delay, max_downtime);
+    return now - std::max(since, maintenance_end_time) >=
+           (max_downtime > 0s ? max_downtime : replacement_delay);
   }
   // Returns the properties whose change requires new plans for the host's volumes.
   std::vector<uint64_t> encode_planning_state() const;
