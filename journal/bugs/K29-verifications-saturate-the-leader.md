@@ -8,9 +8,9 @@
   - Fast hosts set the rate of the reads, and so the leader's load.
   - With slow hosts, the pending reads grew until they timed out in the hosts' queues. G224's fix had made that timeout absolute.
   - A verification whose client had gone ran to its end.
-- **Fix:** a range is divided only once it needs a second slice. At most 8,000 reads start in a second, and at most 64 are pending; the
+- **Fix:** a range is divided only once it needs a second slice. At most 8,000 reads start in a second, and at most 64 are pending at each store; the
   others wait in the leader's queue, without a timeout. A read times out only if its store serves none for 30 s. A disconnection ends the verification.
-- **Cost:** all verifications together compare at most 1 GiB/s. 64 reads of a hung device delay the others by 30 s. A read that has timed out stays in its channel until the host answers or disconnects.
+- **Cost:** all verifications together compare at most 1 GiB/s. A read that has timed out stays in its channel until the host answers or disconnects.
 - **Tests:** `VerificationLoadTest`. Four of its five tests failed before; the other checks that the divided ranges cover the volume.
 
 | Case | Before | After |
@@ -28,3 +28,8 @@ first, and the leader used under 40% of a core. The run with 592 hosts predates 
 
 **Not built:** admitting only a few verifications at a time. A small volume would then wait for hours behind large ones, unless they took turns,
 which their reads already do.
+
+## P66: the first fix let one slow device delay all verifications
+
+An independent model tester verified nine volumes on a device of 20 requests a second. An unrelated verification of 8 MiB then took 79 s instead of 0.2 s,
+because that device held all 64 pending reads. The bound now applies to each store, and other reads pass those that wait for a full one (`ReadLimiterTest`).

@@ -89,21 +89,29 @@ class Verification : public std::enable_shared_from_this<Verification> {
   }
 
   void enqueue_read(Cursor& cursor) {
-    limiter_.enqueue_read([self = shared_from_this(), &cursor](Callback<void()> release_slot) {
+    std::vector<uint64_t> store_ids;
+    store_ids.reserve(members_.size());
+    for (const proto::Member* member : members_) store_ids.push_back(member->store_id());
+    auto start = [self = shared_from_this(), &cursor](Callback<void()> release_slot) {
       self->compare_next_slices(cursor, std::move(release_slot));
-    });
+    };
+    limiter_.enqueue_read({std::move(store_ids), std::move(start)});
   }
 
   void compare_next_slices(Cursor& cursor, Callback<void()> release_slot) {
     if (*is_cancelled_ || deadline_.is_client_disconnected()) {
       is_incomplete_ = true;
+      for (const proto::Member* member : members_) limiter_.finish_store_read(member->store_id());
       release_slot();
       return advance_cursor(cursor);
     }
     run_in_parallel(
         members_,
         [&](const proto::Member* member, const auto& finish) {
-          read_slice(cursor, *member, finish);
+          read_slice(cursor, *member, [this, member, finish] {
+            limiter_.finish_store_read(member->store_id());
+            finish();
+          });
         },
         [self = shared_from_this(), &cursor, release_slot = std::move(release_slot)]() mutable {
           release_slot();
