@@ -6,17 +6,23 @@
 #include "base/thread_cores.h"
 #include "config/addresses.h"
 #include "daemon/file_data_directory.h"
+#include "tls/revocation_list.h"
 #include "tls/tls_context.h"
 
 namespace remora {
 namespace {
 
+absl::Status check_tls_files(const TlsFiles& files) {
+  REMORA_RETURN_IF_ERROR(TlsContext::load(files).status());
+  return read_revoked_keys(files.ca_path).status();
+}
+
 absl::Status check_credentials(const DaemonConfig& config, const PeerIdentity& expected) {
-  REMORA_RETURN_IF_ERROR(TlsContext::load(config.tls).status());
-  REMORA_RETURN_IF_ERROR(TlsContext::load(config.etcd_tls).status());
+  REMORA_RETURN_IF_ERROR(check_tls_files(config.tls));
+  REMORA_RETURN_IF_ERROR(check_tls_files(config.etcd_tls));
   for (const std::string& path : config.relayed_client_paths) {
     REMORA_ASSIGN_OR_RETURN(const ClientConfig client, load_relayed_client_config(path));
-    REMORA_RETURN_IF_ERROR(TlsContext::load(client.tls).status());
+    REMORA_RETURN_IF_ERROR(check_tls_files(client.tls));
   }
   const std::string& path = config.tls.certificate_path;
   REMORA_ASSIGN_OR_RETURN(const PeerIdentity identity, read_certificate_identity(path));

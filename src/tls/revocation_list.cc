@@ -64,13 +64,18 @@ absl::StatusOr<std::set<std::string>> read_revoked_keys(const std::string& ca_pa
   const absl::StatusOr<std::string> text = read_file(path);
   if (absl::IsNotFound(text.status())) return std::set<std::string>();
   REMORA_RETURN_IF_ERROR(text.status());
-  std::set<std::string> key_ids =
-      absl::StrSplit(absl::AsciiStrToLower(absl::StripPrefix(*text, kByteOrderMark)),
-                     absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
+  std::set<std::string> key_ids;
+  for (const absl::string_view line :
+       absl::StrSplit(absl::StripPrefix(*text, kByteOrderMark), '\n')) {
+    const std::string key_id =
+        absl::AsciiStrToLower(absl::StripAsciiWhitespace(line.substr(0, line.find('#'))));
+    if (!key_id.empty()) key_ids.insert(key_id);
+  }
   // Any other text would match no key, and so revoke nothing.
   if (std::ranges::all_of(key_ids, is_key_id)) return key_ids;
   return absl::InvalidArgumentError(
-      path.string() + " must contain only key ids of 64 hexadecimal digits, in ASCII");
+      path.string() +
+      " may contain only # comments and one key id of 64 hexadecimal digits in each line");
 }
 
 absl::Status add_revoked_keys(const std::string& ca_path, const std::set<std::string>& key_ids) {

@@ -18,9 +18,10 @@ absl::StatusOr<std::set<std::string>> parse_revoked_keys(const std::string& text
 TEST(RevokedKeysTest, EditedFileHasTheSameKeys) {
   const std::string first(64, 'a');
   const std::string second(64, 'b');
-  EXPECT_THAT(
-      parse_revoked_keys("\xEF\xBB\xBF" + first + " \r\n\r\n\t" + std::string(64, 'B')).value(),
-      testing::ElementsAre(first, second));
+  EXPECT_THAT(parse_revoked_keys("\xEF\xBB\xBF" + first + " # Laptop\r\n\r\n# Old\n\t" +
+                                 std::string(64, 'B'))
+                  .value(),
+              testing::ElementsAre(first, second));
 }
 
 TEST(RevokedKeysTest, OtherTextIsRefused) {

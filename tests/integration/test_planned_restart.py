@@ -91,6 +91,17 @@ def test_reload_with_an_invalid_configuration_is_refused(cluster):
     assert guest.volume.get_status()["epoch"] == 1
 
 
+def test_reload_with_an_invalid_list_of_revoked_keys_is_refused(cluster):
+    guest = create_filled_guest(cluster)
+    path = cluster.directory / "certificates/revoked-keys"
+    path.write_text("the old laptop\n")
+    os.kill(cluster.get_processes()["host0"]["pid"], signal.SIGHUP)
+    log = wait_until(lambda: cluster.read_log("host0"), lambda log: path.name in log, "the error")
+    path.unlink()
+    assert "refusing to reload" in log
+    guest.fill()
+
+
 def test_stop_closes_the_connections(cluster):
     guest = create_filled_guest(cluster)
     cluster.stop()
