@@ -105,6 +105,7 @@ these files name are language models.
 - [openstack](openstack.md): Who decides ownership under Cinder and Nova, and what their calls cost.
 - [client-descriptors](client-descriptors.md): Every descriptor that a client can pass, and what it could block.
 - [proof-of-a-save](proof-of-a-save.md): Restoring a domain only with proof that it ended in that save.
+- [status-history](status-history.md): Reading every version of libvirt's status file.
 - [cinder-deletion-records](cinder-deletion-records.md): What permits the Cinder driver to destroy data.
 
 ## Threads, network and latency

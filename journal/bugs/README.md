@@ -8,27 +8,27 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 
 | Id | Trigger | Effect |
 |---|---|---|
-| [L149, L150](L149-L150-deletion-after-a-salvage.md) | A detached volume is deleted by force after an incomplete salvage, and its hosts have returned or the leader has changed | The writes that the salvage lacks are destroyed |
-| [G220, G224, G225, W195, W198, P62](G220-G225-finds-in-the-last-fixes.md) | Various | A valid save is refused; `volume verify` does not end; smaller wrong answers and delays |
 | [N47](N47-revoked-server-certificate.md) | A client's directory lacks the revocation of a server's certificate | That server can give the client false answers, but executes no command |
 | [G1](G1-refused-record.md), rest; [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md) | A cluster is above 80%, a guest grows faster than copies move, or another writer keeps a thin store's file system full | Growing volumes wait for space that the cluster has elsewhere. On such a file system, sometimes discards do too |
 | [G85](G85-full-thin-store-stops-cleaning.md), rest | A thin store that does not recycle starts on a full file system without a reserved segment | Writes wait until space is freed |
-| [L146](../proof-of-a-save.md), the rest of [L103](L103-memory-snapshot-restored.md) | The hook's background process stalls across a memory snapshot, during its own write of the domain's metadata or within 2.5 s of a save | `virsh restore` accepts the snapshot's image after later writes |
-| [L147](../proof-of-a-save.md), rest | An instance with a memory snapshot of 0.5.0 is upgraded, and then detached by force, loses its host, or migrates and never writes | The same |
-| [L127](L125-L128-restore-without-proof.md), rest | A client opens a stopped domain's leftover socket without `volume attach` | The restore misses its writes |
+| [L146](L146-G220-sampled-status-file.md), rest | libvirt cannot create its status file during a whole memory snapshot, and the instance is saved later | `virsh restore` accepts the snapshot's image after later writes |
+| [L147](L127-L147-writes-with-a-saved-id.md), rest | An instance with a memory snapshot of 0.5.0 ends before `remora-activate` has run on its host | The same |
+| [K18](K18-nested-transactions.md) | Any certificate that etcd 3.4.23 accepts | It can change any key. 3.4.45 fixes that, but hides a restore of etcd from the daemons |
 | [L13](L13-connection-keeper.md), rest | The daemon and the keeper both end during a vhost-user migration | The guest can run with stale memory |
 | [G114, K10](G114-K10-upgrade-from-0.4.1.md) | An upgrade from 0.4.1: a volume is attached between the check and the switch, or a domain stops on a host that is not yet activated | The volume waits, or stays attached |
 | [G161](G160-G161-remaining-refusals-of-a-rollback.md), rest | A command of 0.5.0 flattens a clone, or a rollback's owner runs 0.5.0 | It can be refused although it fits |
 | [G189](G189-rollback-to-a-damaged-snapshot.md), rest | A block is lost between a rollback's two passes, or its host runs 0.5.0 | The volume stays `importing` |
-| [G207, G209](G189-rollback-to-a-damaged-snapshot.md), rests | The placement leader changes while a rollback verifies its snapshot; a distant ancestor is offline | A deletion of that snapshot succeeds, and the rollback fails; the rollback waits |
+| [G207](G189-rollback-to-a-damaged-snapshot.md), rest | The placement leader changes while a rollback verifies its snapshot | A deletion of that snapshot succeeds, and the rollback fails |
+| [G86](G86-repeated-migration-reuses-an-attachment.md), rest | A migration's destination reboots before it returns the volume | The source waits for `volume abort-migration` |
+| [G229](G229-resume-before-the-reconnection.md) | The daemon and keeper end while a vhost-user guest is paused, and it resumes before QEMU 7.2 has reconnected | Its disk waits until another suspend and resume |
 | [G103](G102-G103-rollback-or-flatten-without-space.md), rest | A guest grows during a flatten in an overcommitted cluster | The flatten fills the stores, and cannot be cancelled |
 | [G155](G154-G155-loss-of-one-of-two-zones.md), rest | The owner of a `spread` volume fails within 2 s of the other zone | The volume waits |
-| [G219](G219-crash-before-a-recorded-boot.md) | Two daemons crash just after a store has opened late, and a third host is down (in the simulator) | A takeover waits for that host |
 | [G151](G107-G151-G152-ancestors-need-etcd.md), rest | A clone migrates without a preparation to a host that cannot reach its parent | It succeeds, and inherited reads wait |
 | [G212](L59-deletion-destroys-unsalvaged-writes.md), rest | A recovery restores a deleted clone whose parent is gone | It is reported as incomplete, and its inherited reads wait |
 | [G156](G156-repair-beside-a-full-store.md), rest | A guest grows faster than a repair into its host's other store | Two complete copies remain |
 | [P37](../delay-window.md) | A volume's latency exceeds 20 ms for a second (shown in a model), as probably with 600 hosts on noisy machines | Its delay window closes, and a database falls seconds behind |
 | [K24](K24-hosts-that-start-together.md), rest | 600 or more hosts start at once | Fixed in a reproduction with 16 hosts, and unverified at that size |
+| [K25](K25-concurrent-drains.md), rest | Over a hundred hosts drain at once | Fixed in a simulation of 60 hosts, and unverified at that size |
 | [P38](P38-needless-real-time-priority.md), rest | A host is saturated; a hypervisor steals a core or more | Peak writes are a fifth lower than in 0.5.0; four databases fall seconds behind |
 | [P19](P19-real-time-priority.md), rest | A guest's thread shares busy cores | Its write p99 is several milliseconds |
 | [P32](P32-copies-of-discarded-ranges.md), rest | Large ranges were discarded beside snapshots | Copies, `verify` and `send` take time in proportion to them |
@@ -48,10 +48,7 @@ These have no report of their own:
 | Trigger | Effect |
 |---|---|
 | One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
-| K18: any certificate that etcd 3.4.23 accepts | It can change any key. By their change logs, 3.4.42, 3.5.28 and 3.6.9 fix that; none was tested. |
-| K25: dozens of hosts drain at once | About 200 member changes a second limit them. |
 | K26: thin stores on one disk drain under a database's load | It takes minutes. |
-| K29: hundreds of `volume verify` at once | They saturate the leader. |
 | K31: the hook's background process is killed | Writes wait in a migration, and the next save has no proof. |
 | A cluster with 1,048,576 snapshots is drained | 3,778 of 8,192 volumes had moved after 420 s, and etcd used 15 GiB of memory. |
 
@@ -105,7 +102,8 @@ These have no report of their own:
   [L105-start-adopts-a-connected-client](L105-start-adopts-a-connected-client.md), [L106-abort-of-an-unrecorded-migration](L106-abort-of-an-unrecorded-migration.md),
   [L107-L108-superseded-receive](L107-L108-superseded-receive.md),
   [L119-recovery-restores-a-failed-clone-without-its-parent](L119-recovery-restores-a-failed-clone-without-its-parent.md),
-  [L125-L128-restore-without-proof](L125-L128-restore-without-proof.md), [L149-L150-deletion-after-a-salvage](L149-L150-deletion-after-a-salvage.md).
+  [L125-L128-restore-without-proof](L125-L128-restore-without-proof.md), [L127-L147-writes-with-a-saved-id](L127-L147-writes-with-a-saved-id.md),
+  [L146-G220-sampled-status-file](L146-G220-sampled-status-file.md), [L149-L150-deletion-after-a-salvage](L149-L150-deletion-after-a-salvage.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -165,7 +163,10 @@ These have no report of their own:
   [W139-removed-volume-stays-attached](W139-removed-volume-stays-attached.md), [W141-salvage-misses-a-receive](W141-salvage-misses-a-receive.md),
   [W143-scrub-omits-the-map](W143-scrub-omits-the-map.md), [W144-former-parent-returns](W144-former-parent-returns.md),
   [W145-earlier-release-counted-as-standby](W145-earlier-release-counted-as-standby.md), [W146-nearly-full-without-a-cause](W146-nearly-full-without-a-cause.md),
-  [W180-repeated-address-in-a-read](W180-repeated-address-in-a-read.md).
+  [W180-repeated-address-in-a-read](W180-repeated-address-in-a-read.md), [W195-salvage-beside-a-repair](W195-salvage-beside-a-repair.md),
+  [W203-status-probes-in-series](W203-status-probes-in-series.md), [W204-short-max-downtime](W204-short-max-downtime.md),
+  [W205-host-events-after-a-leader-change](W205-host-events-after-a-leader-change.md), [W206-duplicate-series](W206-duplicate-series.md),
+  [W207-search-of-the-status-page](W207-search-of-the-status-page.md), [W208-reboot-label-without-a-reason](W208-reboot-label-without-a-reason.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -175,7 +176,7 @@ These have no report of their own:
   [A13-image-cache-by-id](A13-image-cache-by-id.md), [A14-ring-stops-lift-the-limit](A14-ring-stops-lift-the-limit.md),
   [A15-blocking-eventfd](A15-blocking-eventfd.md), [A16-lingering-socket](A16-lingering-socket.md),
   [A17-memory-tables-exhaust-address-space](A17-memory-tables-exhaust-address-space.md),
-  [A18-block-status-delays-other-volumes](A18-block-status-delays-other-volumes.md).
+  [A18-block-status-delays-other-volumes](A18-block-status-delays-other-volumes.md), [A24-edited-list-of-revoked-keys](A24-edited-list-of-revoked-keys.md).
 - **Stalls and outages:** [G1-refused-record](G1-refused-record.md), [G2-overfull-deadlock](G2-overfull-deadlock.md),
   [G3-saturated-network](G3-saturated-network.md), [G4-spares-in-unreachable-domain](G4-spares-in-unreachable-domain.md),
   [G5-deputy-fences-a-live-owner](G5-deputy-fences-a-live-owner.md), [G6-no-room-for-a-large-copy](G6-no-room-for-a-large-copy.md),
@@ -247,7 +248,11 @@ These have no report of their own:
   [G189-rollback-to-a-damaged-snapshot](G189-rollback-to-a-damaged-snapshot.md), [G198-grpc-loses-its-certificates](G198-grpc-loses-its-certificates.md),
   [G199-two-lost-stores-block-a-fence](G199-two-lost-stores-block-a-fence.md),
   [G201-delayed-release-closes-a-connection](G201-delayed-release-closes-a-connection.md), [G204-receive-of-another-size](G204-receive-of-another-size.md),
-  [G219-crash-before-a-recorded-boot](G219-crash-before-a-recorded-boot.md), [G220-G225-finds-in-the-last-fixes](G220-G225-finds-in-the-last-fixes.md).
+  [G219-crash-before-a-recorded-boot](G219-crash-before-a-recorded-boot.md),
+  [G224-W198-hung-verification-and-failed-standby](G224-W198-hung-verification-and-failed-standby.md), [G225-spelling-of-an-address](G225-spelling-of-an-address.md),
+  [G228-probe-of-a-small-record](G228-probe-of-a-small-record.md), [G229-resume-before-the-reconnection](G229-resume-before-the-reconnection.md),
+  [G230-twin-beside-an-expired-certificate](G230-twin-beside-an-expired-certificate.md), [G232-host-failure-in-a-driver-call](G232-host-failure-in-a-driver-call.md),
+  [G233-machine-replacement-steps](G233-machine-replacement-steps.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
@@ -262,10 +267,12 @@ These have no report of their own:
   [P32-copies-of-discarded-ranges](P32-copies-of-discarded-ranges.md), [P34-snapshot-exports-ignore-copy-rate](P34-snapshot-exports-ignore-copy-rate.md),
   [P35-repeated-rollback](P35-repeated-rollback.md), [P36-window-closed-by-external-delay](P36-window-closed-by-external-delay.md),
   [P38-needless-real-time-priority](P38-needless-real-time-priority.md), [P47-repairs-starve-merged-reads](P47-repairs-starve-merged-reads.md),
-  [P48-budget-of-former-cores](P48-budget-of-former-cores.md).
+  [P48-budget-of-former-cores](P48-budget-of-former-cores.md), [P62-blocking-lookup-in-a-send](P62-blocking-lookup-in-a-send.md).
 - **Other:** [E1-thread-sanitizer-suppressions](E1-thread-sanitizer-suppressions.md), [K6-removed-host-returns](K6-removed-host-returns.md),
   [K8-commands-on-a-rolled-back-etcd](K8-commands-on-a-rolled-back-etcd.md), [K11-second-hung-etcd-member](K11-second-hung-etcd-member.md),
-  [K24-hosts-that-start-together](K24-hosts-that-start-together.md), [N2-abandoned-member](N2-abandoned-member.md),
+  [K13-commands-that-race-an-owner-change](K13-commands-that-race-an-owner-change.md), [K18-nested-transactions](K18-nested-transactions.md),
+  [K24-hosts-that-start-together](K24-hosts-that-start-together.md), [K25-concurrent-drains](K25-concurrent-drains.md),
+  [K29-verifications-saturate-the-leader](K29-verifications-saturate-the-leader.md), [N2-abandoned-member](N2-abandoned-member.md),
   [N7-failure-after-the-seal](N7-failure-after-the-seal.md), [N15-lagging-copy](N15-lagging-copy.md),
   [N24-opening-without-a-reserve](N24-opening-without-a-reserve.md), [N33-late-start-failure](N33-late-start-failure.md),
   [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md), [N47-revoked-server-certificate](N47-revoked-server-certificate.md),
