@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/cluster/bit_rot.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/scenario_fixture.h"
 
@@ -74,6 +75,24 @@ class IdleClusterFixture : public ScenarioFixture {
     const uint64_t sector_count = volume->record.size_bytes() / kSectorBytes;
     host.get_guests().begin()->second->schedule_request(RequestKind::kWrite,
                                                         {sector_count - 1, sector_count});
+  }
+
+  // Flips a bit of the stored data of `block` in the only replica of `host`.
+  void corrupt_block(Host& host, BlockIndex block) {
+    std::vector<std::byte> data;
+    host.get_device().get_store()->get_replicas().at(0)->read_blocks(
+        std::span(&block, 1), Sequence(), ReadPriority::kGuest,
+        [&](IoError, const BlockData& result) {
+          data.assign(result.data.begin(), result.data.end());
+        });
+    ASSERT_TRUE(cluster->run_until([&] { return !data.empty(); }, 1s));
+    host.get_device().mark_damaged();
+    DiskImage& image = host.get_device().get_disk().get_image();
+    std::vector<std::byte> stored_data(kBlockBytes);
+    for (const uint64_t offset : list_attested_offsets(image)) {
+      image.read(offset, stored_data);
+      if (stored_data == data) image.flip_bit(offset, 0);
+    }
   }
 
   // Disconnects `host` from etcd, so that its watermark does not expose a rollback to the result.

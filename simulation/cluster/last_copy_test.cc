@@ -57,6 +57,39 @@ TEST_P(LastCopyTest, ReadOfADamagedBlockRejectsAnOlderVersionOnASpare) {
   EXPECT_TRUE(cluster->run_until([&] { return cluster->find_guest(*volume)->is_idle(); }, 30s));
 }
 
+TEST_P(LastCopyTest, MergedReadCombinesCopiesThatAreDamagedInDifferentBlocks) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  const SectorRange sectors{0, 3 * kSectorsPerBlock};
+  Guest& guest = *cluster->find_guest(*volume);
+  const auto complete_request = [&](RequestKind kind, SectorRange range) {
+    guest.schedule_request(kind, range);
+    return simulation->run_for(10s) && guest.is_idle();
+  };
+  ASSERT_TRUE(complete_request(RequestKind::kWrite, sectors));
+  // A draining host takes a spare while writes wait, but no copy.
+  for (const auto& host : cluster->hosts) {
+    if (get_role(*host) != proto::ROLE_FULL)
+      simulation->get_operator().set_draining(host->get_name(), true);
+  }
+  ASSERT_TRUE(simulation->run_for(2s));
+  for (Host* host : {owner, first_peer, second_peer}) host->get_device().set_full(true);
+  ASSERT_TRUE(simulation->run_for(3s));
+  ASSERT_TRUE(run_request(*owner, RequestKind::kWrite, 10s));  // Only spares hold block 0.
+
+  ASSERT_NO_FATAL_FAILURE(corrupt_block(*owner, BlockIndex(1)));
+  for (Host* host : {first_peer, second_peer})
+    ASSERT_NO_FATAL_FAILURE(corrupt_block(*host, BlockIndex(2)));
+  for (uint64_t begin = 0; begin < sectors.end; begin += kSectorsPerBlock)
+    ASSERT_TRUE(complete_request(RequestKind::kRead, {begin, begin + kSectorsPerBlock}));
+  ASSERT_TRUE(complete_request(RequestKind::kRead, sectors));
+  // Known issue G237: a query of extents is not split.
+  const bool has_extents = complete_request(RequestKind::kGetExtents, sectors);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_extents) << "G237", "G237");
+
+  for (const auto& host : cluster->hosts) host->get_device().set_full(false);
+  EXPECT_TRUE(cluster->run_until([&] { return guest.is_idle(); }, 60s));
+}
+
 TEST_P(LastCopyTest, SalvagePermitsNoDeletionOfAWriteWithoutACommitPoint) {
   ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
   const std::string placement_name = cluster->placements.at(0)->get_process().get_name();

@@ -133,6 +133,34 @@ TEST_P(SnapshotReadTest, WritesOnSparesAreReadableWithoutTheOwner) {
   expect_complete_snapshot();
 }
 
+TEST_P(SnapshotReadTest, MergedReadOfCopiesThatAreDamagedInDifferentBlocksIsSplit) {
+  constexpr BlockSet::Interval kBlocks{BlockIndex(0), BlockIndex(3)};
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(6));
+  cluster->find_guest(*volume)->schedule_request(RequestKind::kWrite, {0, 3 * kSectorsPerBlock});
+  ASSERT_TRUE(simulation->run_for(10s));
+  for (Host* host : {first_peer, second_peer}) host->get_process().crash();
+  ASSERT_TRUE(run_request(*owner, RequestKind::kWrite, 10s));
+  ASSERT_NO_FATAL_FAILURE(open_new_snapshot());
+  ASSERT_TRUE(simulation->run_for(1s));
+  stop_placement();
+  owner->get_process().crash();
+  for (Host* host : {first_peer, second_peer}) host->start_daemon();
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_NO_FATAL_FAILURE(corrupt_block(*first_peer, BlockIndex(1)));
+  ASSERT_NO_FATAL_FAILURE(corrupt_block(*second_peer, BlockIndex(2)));
+
+  const auto read_blocks = [&](BlockSet::Interval blocks) {
+    const auto result = std::make_shared<std::optional<IoError>>();
+    reader->read_blocks(blocks,
+                        [result](IoError error, const BlockListing&, Bytes) { *result = error; });
+    std::ignore = cluster->run_until([&] { return result->has_value(); }, 10s);
+    return *result;
+  };
+  EXPECT_EQ(read_blocks(kBlocks), IoError::kDamaged);  // The caller repeats it block by block.
+  for (BlockIndex block = kBlocks.begin; block < kBlocks.end; ++block)
+    EXPECT_EQ(read_blocks({block, block + 1}), IoError::kNone);
+}
+
 TEST_P(SnapshotReadTest, ReadWaitsWhileNoReachableMemberHasAWrite) {
   ASSERT_NO_FATAL_FAILURE(start_written_volume());
   for (Host* host : {first_peer, second_peer}) host->get_process().crash();

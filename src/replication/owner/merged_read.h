@@ -17,6 +17,7 @@ class MergedRead {
   // Has the format of the query's result. Empty while the slices prove too little.
   std::optional<Buffer> build_result() const;
   Sequence get_max_version() const;
+  bool has_damaged_slice() const { return merger_.has_damaged_slice(); }
 
  private:
   const ReadQuery query_;

@@ -181,7 +181,8 @@ void ReadRouter::handle_reply(const Attempt& attempt, const absl::Status& status
   // A failed connection or an expired lease is no evidence about the member's copy.
   if ((read->damaged & attempt.member) != 0 || is_trimmed || absl::IsOutOfRange(status)) {
     read->failed |= attempt.member;
-    if (is_damaged_everywhere(*read)) return finish_read(attempt.read.slot, IoError::kDamaged, {});
+    if (is_damaged_everywhere(*read) || needs_split(*read, now))
+      return finish_read(attempt.read.slot, IoError::kDamaged, {});
     merge_if_outdated_everywhere(attempt.read);
   }
   send_read(attempt.read, now);
@@ -209,6 +210,13 @@ bool ReadRouter::is_damaged_everywhere(const Read& read) const {
   });
   return read.damaged != 0 && (full & ~lost & ~read.damaged) == 0 &&
          (candidates & ~lost & ~read.failed) == 0;
+}
+
+// Each member may refuse its slice for another block. Until the timeout, intact slices may suffice.
+bool ReadRouter::needs_split(const Read& read, Instant now) {
+  return read.merged_read && read.merged_read->has_damaged_slice() &&
+         read.query.kind == ReadKind::kData && read.query.block_count > 1 &&
+         now >= read.start_time + HedgePolicy::kMaxWait;
 }
 
 void ReadRouter::merge_if_outdated_everywhere(ReadId id) {

@@ -73,6 +73,7 @@ class ReadRouter final : public BlockReader {
   void handle_reply(const Attempt& attempt, const absl::Status& status, rpc::Payload reply);
   void record_answer(const Read& read, const Attempt& attempt, Instant now);
   bool is_damaged_everywhere(const Read& read) const;
+  static bool needs_split(const Read& read, Instant now);
   void merge_if_outdated_everywhere(ReadId id);
   void finish_merged_read(Slot slot);
   void postpone_read(ReadId id);

@@ -31,6 +31,7 @@ void SliceMerger::request_slice(rpc::Channel& channel, const proto::ReplicaAddre
   auto handle_reply = [this, &next_time, now](const absl::StatusOr<proto::FillResponse>& slice,
                                               Bytes data) {
     next_time = now + kRequestInterval;
+    has_damaged_slice_ |= absl::IsDataLoss(slice.status());
     if (slice.ok() && merge_slice(*slice, data).ok()) on_slice_();
   };
   channel.call_with_data(rpc::kFill, request_, rpc::kNoTimeout, lifetime_.guard(handle_reply));

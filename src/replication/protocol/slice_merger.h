@@ -19,6 +19,8 @@ class SliceMerger {
 
   // Does nothing while `source` is being asked, or if it was asked recently.
   void request_slice(rpc::Channel& channel, const proto::ReplicaAddress& source);
+  // True if a member has refused a slice for a damaged block. Smaller ranges may then succeed.
+  bool has_damaged_slice() const { return has_damaged_slice_; }
 
   // The remaining methods describe the prefix of the request's blocks that all slices include.
   BlockListing build_listing() const;
@@ -48,6 +50,7 @@ class SliceMerger {
   BlockIndex end_block_;
   std::vector<Part> parts_;  // Ascending and disjoint.
   SequenceSet coverage_;
+  bool has_damaged_slice_ = false;
   std::map<uint64_t, Instant> next_request_times_;  // By replica id.
   Lifetime lifetime_;
 };

@@ -355,8 +355,11 @@ void MemberSnapshotReader::finish_round(Request& request) {
                ? role == proto::ROLE_FULL
                : entry.second.outcome == Outcome::kUnavailable && role != proto::ROLE_SPARE;
   });
-  if (request.has_attempt(Outcome::kDamaged) &&
-      (!may_succeed_later || request.message.block_count() > 1)) {
+  // Each member may refuse its slice for another block.
+  const bool needs_split = request.merger && request.merger->has_damaged_slice() &&
+                           get_data_bytes(request.message) > kBlockBytes;
+  if (needs_split || (request.has_attempt(Outcome::kDamaged) &&
+                      (!may_succeed_later || request.message.block_count() > 1))) {
     return finish_without_member(request.id, IoError::kDamaged);
   }
   request.attempts.clear();
