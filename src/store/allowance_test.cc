@@ -34,6 +34,21 @@ TEST_F(AllowanceTest, RestartDoesNotRenewIt) {
   }
 }
 
+TEST_F(AllowanceTest, RestartDoesNotRenewItInAStoreThatItsMapLimits) {
+  run_checkpoint();
+  options.is_thin = false;
+  map_state.headroom_bytes = 0;
+  restart();
+  run_checkpoint();
+  ASSERT_TRUE(store->get_usage().is_nearly_full());
+  grow_beyond_allowance();
+  for (int count = 0; count < 2; ++count) {
+    restart();
+    run_checkpoint();
+    EXPECT_TRUE(exceeds_allowance(get_replica()));
+  }
+}
+
 TEST_F(AllowanceTest, IdleReplicaGetsANewOneAfterTheStoreHadSpace) {
   grow_beyond_allowance();
   ASSERT_EQ(write(0, 4096, RecordKind::kZero), IoError::kNone);

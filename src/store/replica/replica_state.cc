@@ -13,6 +13,11 @@ struct Overloaded : Functions... {
   using Functions::operator()...;
 };
 
+// Until its first checkpoint has measured the map's headroom, a store may only seem to have space.
+bool is_space_measured(const ReplicaState::Context& context) {
+  return context.checkpoint_count > 1;
+}
+
 }  // namespace
 
 ReplicaState::ReplicaState(Context& context, ReplicaKey key, const ReplicaInfo& info)
@@ -296,7 +301,7 @@ void ReplicaState::prepare_mutation() {
 
 bool ReplicaState::exceeds_allowance(const StoreUsage& usage) {
   if (!usage.is_nearly_full()) {
-    set_allowance(0);
+    if (is_space_measured(context_)) set_allowance(0);
     return false;
   }
   // An overwrite needs a new segment too.
@@ -316,7 +321,8 @@ size_t ReplicaState::freeze_if_due() {
   if (checkpoint_count_ == context_.checkpoint_count) return 0;
   checkpoint_count_ = context_.checkpoint_count;
   // Nothing else ends the allowance of a replica without an owner.
-  if (!context_.segments.is_nearly_full()) is_modified_ |= std::exchange(allowance_bytes_, 0) != 0;
+  if (is_space_measured(context_) && !context_.segments.is_nearly_full())
+    is_modified_ |= std::exchange(allowance_bytes_, 0) != 0;
   if (!std::exchange(is_modified_, false)) return 0;
   context_.frozen_replicas.push_back(
       {.key = key_,
