@@ -17,6 +17,10 @@ constexpr Duration kMinRunnableTime = 40ms;
 
 }  // namespace
 
+void IdleCoreMonitor::set_cores(const CoreSet& cores) {
+  if (std::exchange(cores_, cores) != cores) samples_.clear();
+}
+
 IdleCoreMonitor::Totals IdleCoreMonitor::sum_totals(std::string_view statistics,
                                                     const LoopThreadUsage& io_usage) const {
   Totals totals{.io_usage = io_usage};

@@ -30,6 +30,9 @@ class IdleCoreMonitor {
 
   explicit IdleCoreMonitor(CoreSet cores) : cores_(std::move(cores)) {}
 
+  // Restarts the window if `cores` differs from the previous set.
+  void set_cores(const CoreSet& cores);
+
   // `statistics` is the text of /proc/stat. `io_usage` is the sum of the I/O threads'
   // LongWaitMeters.
   HostLoad sample_load(std::string_view statistics, const LoopThreadUsage& io_usage);
@@ -44,7 +47,7 @@ class IdleCoreMonitor {
 
   Totals sum_totals(std::string_view statistics, const LoopThreadUsage& io_usage) const;
 
-  const CoreSet cores_;
+  CoreSet cores_;
   // The window's samples, and the one before them. A change of `is_load_low_` restarts it.
   std::deque<Totals> samples_;
   bool is_load_low_ = false;

@@ -93,6 +93,17 @@ TEST_F(IdleCoreMonitorTest, IgnoresTheWaitsThatStolenTimeExplains) {
   EXPECT_EQ(add_samples(50, 500ms, 150ms), kHigh);
 }
 
+TEST_F(IdleCoreMonitorTest, FollowsAChangeOfTheCores) {
+  monitor.set_cores({0, 1});
+  ASSERT_EQ(add_samples(20, 500ms, 100ms), kLow);
+  monitor.set_cores({1});
+  EXPECT_EQ(add_samples(20, 500ms, 100ms), kHigh);
+  // The idle time that core 0 has accumulated belongs to no window.
+  monitor.set_cores({0, 1});
+  EXPECT_NE(add_samples(20, 500ms, 100ms, 1), kLow);
+  EXPECT_EQ(add_samples(20, 500ms, 100ms), kLow);
+}
+
 TEST_F(IdleCoreMonitorTest, UnreadableStatisticsShowNoIdleCores) {
   for (const char* text : {"", "cpu", "cpu0 x"})
     EXPECT_EQ(IdleCoreMonitor({0}).sample_load(text, {}), kSaturated);

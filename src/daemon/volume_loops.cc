@@ -61,6 +61,7 @@ void VolumeLoops::sample_idle_cores() {
     total.running_time += usage.running_time;
     total.waiting_time += usage.waiting_time;
   }
+  idle_core_monitor_.set_cores(get_thread_cores());
   const HostLoad load = idle_core_monitor_.sample_load(read_file("/proc/stat").value_or(""), total);
   for (Reactor* reactor : reactors_) reactor->set_host_load(load);
   idle_core_timer_.start(kIdleCoreSampleInterval, [this] { sample_idle_cores(); });
