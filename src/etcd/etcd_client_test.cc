@@ -1,10 +1,14 @@
 #include "etcd/etcd_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <fstream>
 
+#include "etcd/restore_detector.h"
 #include "etcd/test_cluster.h"
 #include "etcd_api/rpc.grpc.pb.h"
 #include "network/sockets.h"
@@ -76,6 +80,11 @@ class SlowEtcd final : public etcdserverpb::KV::Service {
     std::this_thread::sleep_for(latency.load());
     return grpc::Status::OK;
   }
+  grpc::Status Txn(grpc::ServerContext* /*context*/, const etcdserverpb::TxnRequest* /*request*/,
+                   etcdserverpb::TxnResponse* /*response*/) override {
+    std::this_thread::sleep_for(latency.load());
+    return grpc::Status::OK;
+  }
 };
 
 TEST(EtcdTimeoutTest, CallOutlastsTheMinimumTimeoutAfterASlowReply) {
@@ -116,6 +125,57 @@ TEST(EtcdTimeoutTest, SlowHandshakeIsNotRepeatedBeforeTheMaximumTimeout) {
   }));
   // gRPC computes its deadlines from a cached time.
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, CallTimeout::kMaxTimeout - 1s);
+}
+
+class StatusDenyingEtcd final : public etcdserverpb::Maintenance::Service {
+  grpc::Status Status(grpc::ServerContext* /*context*/,
+                      const etcdserverpb::StatusRequest* /*request*/,
+                      etcdserverpb::StatusResponse* /*response*/) override {
+    return {grpc::StatusCode::PERMISSION_DENIED, "permission denied"};
+  }
+};
+
+class RestoreCheckTest : public testing::Test {
+ protected:
+  // Repeats a check that fails. Returns false if one does not end, or if all fail.
+  bool pass_write_check() {
+    for (int attempt_count = 0; attempt_count < 5; ++attempt_count) {
+      std::optional<absl::Status> result;
+      detector.check_write([&](const absl::Status& status) { result = status; });
+      if (!run_until(*reactor, [&] { return result.has_value(); })) return false;
+      if (result->ok()) return true;
+    }
+    return false;
+  }
+
+  TestAuthority authority;
+  TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
+  SlowEtcd keys_service;
+  StatusDenyingEtcd status_service;
+  FakeServer server{files, {&keys_service, &status_service}};
+  std::unique_ptr<Reactor> reactor = *Reactor::create();
+  EtcdClient client{*reactor, {server.endpoint}, files};
+  RestoreDetector detector{*reactor, client};
+};
+
+TEST_F(RestoreCheckTest, WritePassesACheckThatExceedsTheMinimumTimeout) {
+  keys_service.latency = EtcdClient::kConnectTimeout + CallTimeout::kMinTimeout + 100ms;
+  EXPECT_TRUE(pass_write_check());
+}
+
+TEST_F(RestoreCheckTest, WarnsOnceIfEtcdDeniesTheStatusCall) {
+  const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] {
+    spdlog::set_default_logger(logger);
+  };
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(10);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sink));
+  for (int check_count = 0; check_count < 2; ++check_count) {
+    ASSERT_TRUE(pass_write_check());
+    run_for(*reactor, 300ms);  // The check expires.
+  }
+  EXPECT_THAT(sink->last_formatted(),
+              testing::ElementsAre(testing::AllOf(testing::HasSubstr("cannot detect"),
+                                                  testing::HasSubstr("permission denied"))));
 }
 
 // While it is hung, it answers keepalives but no read, and its streams stay open.

@@ -140,6 +140,20 @@ TEST_F(EtcdStoreTest, SendsOneRestoreCheckAtATimeWhileEtcdIsSlow) {
   EXPECT_TRUE(run_until(*reactor, [&] { return pending_count == 0; }));
 }
 
+TEST_F(EtcdStoreTest, WriteRepeatsARestoreCheckThatOutlastsItsTimeout) {
+  ASSERT_TRUE(client.put(metadata::kRaftIndexKey, "1").ok());
+  EtcdClient etcd(*reactor, cluster.get_endpoints(), files);
+  ManualClockLoop loop;
+  RestoreDetector detector(loop, etcd);
+  std::optional<absl::Status> result;
+  detector.check_write([&](const absl::Status& status) { result = status; });
+  loop.advance_time(EtcdClient::kConnectTimeout + CallTimeout::kMinTimeout + 1ms);
+  const EtcdClient::CallId call_id = allocate_call_id(etcd);
+  ASSERT_TRUE(run_until(*reactor, [&] { return result.has_value(); }));
+  EXPECT_EQ(result, absl::OkStatus());
+  EXPECT_GE(allocate_call_id(etcd), call_id + 3);
+}
+
 TEST_F(EtcdStoreTest, AppliesTransactionOnlyIfAllConditionsHold) {
   EXPECT_THAT(client.read("a").value(), FieldsAre("a", "", 0));
   const TransactionResult creation =

@@ -1,6 +1,7 @@
 #include "etcd/restore_detector.h"
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include "etcd/conversions.h"
 #include "etcd_api/rpc.grpc.pb.h"
@@ -14,8 +15,6 @@ namespace api = etcdserverpb;
 
 // Stopping etcd, restoring it and electing a leader takes longer.
 constexpr Duration kCheckValidity = 250ms;
-// Only a pause of this process makes a check take longer, and its result is then outdated.
-constexpr Duration kMaxCheckDuration = EtcdClient::kConnectTimeout + EtcdClient::kCallTimeout;
 
 struct CheckedKeys {
   KeyValue baseline{.key = metadata::kRaftIndexKey};
@@ -79,6 +78,8 @@ bool is_log_shorter(const CheckedKeys& keys, const api::StatusResponse& status) 
 
 struct RestoreDetector::Check {
   Instant start_time;
+  // Only a pause of this process makes the check end later, and its result is then outdated.
+  Instant deadline;
   int pending_call_count = 2;
   absl::StatusOr<api::TxnResponse> keys;
   absl::StatusOr<api::StatusResponse> status;
@@ -98,6 +99,7 @@ void RestoreDetector::start_check_if_due() {
   pending_expiry_time_ = is_etcd_slow_ ? Instant::max() : now + kCheckValidity;
   const auto check = std::make_shared<Check>();
   check->start_time = now;
+  check->deadline = now + EtcdClient::kConnectTimeout + client_.get_call_timeout();
   client_.call(&api::KV::Stub::PrepareAsyncTxn, make_keys_request(),
                lifetime_.guard([this, check](const absl::StatusOr<api::TxnResponse>& keys) {
                  check->keys = keys;
@@ -124,11 +126,19 @@ void RestoreDetector::check_reply(ResultCallback<bool> done) {
 }
 
 void RestoreDetector::evaluate_check(const Check& check) {
-  if (!check.keys.ok()) return finish_check(check.start_time, check.keys.status());
+  if (!check.keys.ok()) return finish_check(check, check.keys.status());
   if (is_transient_etcd_error(check.status.status())) {
-    return finish_check(check.start_time, check.status.status());
+    return finish_check(check, check.status.status());
   }
-  if (!check.status.ok()) return finish_check(check.start_time, false);
+  if (!check.status.ok()) {
+    if (!std::exchange(has_logged_denial_, true)) {
+      spdlog::warn(
+          "this daemon cannot detect a restore of etcd by its Raft log, because the Status call "
+          "fails: {}; if etcd is lost, recover into an empty one instead of restoring a snapshot",
+          check.status.status().ToString());
+    }
+    return finish_check(check, false);
+  }
   const CheckedKeys keys = convert_keys_response(*check.keys);
   if (!is_log_shorter(keys, *check.status)) {
     if (writes_baseline_ && keys.baseline.revision == 0) {
@@ -136,15 +146,15 @@ void RestoreDetector::evaluate_check(const Check& check) {
       swap_value(keys.baseline, std::to_string(check.status->raftindex()),
                  [](const absl::Status& /*status*/) {});
     }
-    return finish_check(check.start_time, false);
+    return finish_check(check, false);
   }
   proto::Generation generation = metadata::decode_generation(keys.generation).record;
-  if (generation.is_frozen()) return finish_check(check.start_time, true);
+  if (generation.is_frozen()) return finish_check(check, true);
   generation.set_is_frozen(true);
   generation.set_cause("a client found that etcd was restored from a snapshot");
   swap_value(keys.generation, metadata::encode_value(generation),
-             [this, start_time = check.start_time](const absl::Status& status) {
-               status.ok() ? finish_check(start_time, true) : finish_check(start_time, status);
+             [this, check](const absl::Status& status) {
+               status.ok() ? finish_check(check, true) : finish_check(check, status);
              });
 }
 
@@ -162,7 +172,8 @@ void RestoreDetector::swap_value(const KeyValue& expected, const std::string& va
 }
 
 // A failure or a restore applies only to earlier replies: a later one may follow the recovery.
-void RestoreDetector::finish_check(Instant start_time, const absl::StatusOr<bool>& result) {
+void RestoreDetector::finish_check(const Check& check, const absl::StatusOr<bool>& result) {
+  const Instant start_time = check.start_time;
   const Instant expiry_time = start_time + kCheckValidity;
   if (start_time == pending_start_time_) pending_expiry_time_ = Instant::min();
   is_etcd_slow_ = loop_.get_time() >= expiry_time;
@@ -172,7 +183,7 @@ void RestoreDetector::finish_check(Instant start_time, const absl::StatusOr<bool
     callbacks.push_back(std::move(waiters_.front().done));
     waiters_.pop_front();
   }
-  if (!result.ok() || loop_.get_time() <= start_time + kMaxCheckDuration) {
+  if (!result.ok() || loop_.get_time() <= check.deadline) {
     if (result.ok()) write_expiry_time_ = loop_.get_time() + kCheckValidity;
     for (StatusCallback& done : std::exchange(write_waiters_, {})) {
       callbacks.emplace_back(

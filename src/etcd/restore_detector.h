@@ -14,7 +14,7 @@ namespace remora {
 // new log. The baseline, metadata::kRaftIndexKey, holds a log index from before its own revision,
 // so after a restore the log has grown less than the revision since that key. Without the key, the
 // baseline is index zero at the last recovery or the first host's registration. The detector finds
-// nothing if etcd denies the Status call.
+// nothing if etcd denies the Status call, and logs that once.
 class RestoreDetector {
  public:
   RestoreDetector(EventLoop& loop, EtcdClient& client, bool writes_baseline = true)
@@ -38,7 +38,7 @@ class RestoreDetector {
   void start_check_if_due();
   void evaluate_check(const Check& check);
   void swap_value(const KeyValue& expected, const std::string& value, StatusCallback done);
-  void finish_check(Instant start_time, const absl::StatusOr<bool>& result);
+  void finish_check(const Check& check, const absl::StatusOr<bool>& result);
 
   EventLoop& loop_;
   EtcdClient& client_;
@@ -48,6 +48,7 @@ class RestoreDetector {
   Instant expiry_time_ = Instant::min();          // Of the last check that found no restore.
   Instant write_expiry_time_ = Instant::min();    // Counts from the end of the last check.
   bool is_etcd_slow_ = false;                     // The last check had expired when it ended.
+  bool has_logged_denial_ = false;
   std::deque<Waiter> waiters_;
   std::vector<StatusCallback> write_waiters_;
   Lifetime lifetime_;
