@@ -14,6 +14,9 @@
 **No fix is possible** if the instance ends before that write. The record and the image are then those that 0.5.0 leaves after a valid save, which must be restored.
 Root can also still write through the socket of a domain that runs, which corrupts that guest with or without a save.
 
+**L156 is open.** A daemon of 0.5.0 that closes the epoch, as a migration's destination or a fence's deputy, stores the plain attachment id. The untried fix is a new field
+of the volume's record, which 0.5.0 would preserve. `test_old_memory_snapshot_is_refused_after_a_takeover_by_the_previous_version` is expected to fail.
+
 ## K31 stays open
 
 A killed background process has no small fix. The usual cause, the end of its control group, would kill a supervisor in that group too. The daemon cannot start

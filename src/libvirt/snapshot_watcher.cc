@@ -36,10 +36,12 @@ absl::StatusOr<uint64_t> watch_snapshots(const StartedDomain& started) {
     if (!status || ((status->job == DomainJob::kSnapshot || has_interrupted_save) &&
                     status->memory_snapshot_id == started.links.get_memory_snapshot_id())) {
       if (started.qemu.wait_for_exit(0s)) return 0;  // The id may be the next instance's.
-      REMORA_RETURN_IF_ERROR(replace_snapshot_id(started.links));
+      REMORA_RETURN_IF_ERROR(
+          retry_until_exit(started.qemu, [&] { return replace_snapshot_id(started.links); }));
       needs_metadata = true;
     }
-    if (!needs_metadata || !status || status->job != DomainJob::kNone) continue;
+    // Without a status, no further version may follow before a save. `virsh` waits for any job.
+    if (!needs_metadata || (status && status->job != DomainJob::kNone)) continue;
     REMORA_RETURN_IF_ERROR(retry_until_exit(started.qemu, [&] { return write_metadata(started); }));
     needs_metadata = false;
   }

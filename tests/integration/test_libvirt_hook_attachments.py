@@ -245,6 +245,6 @@ def test_socket_that_a_stopped_domain_has_left_admits_no_client(deployment, volu
         domain.run_hook("release")
     with pytest.raises(nbd.Error):
         NbdHandle().connect_unix(str(socket_path))
-    assert "domain that does not run" in deployment.read_log("host0")
+    wait_until(lambda: "domain that does not run" in deployment.read_log("host0"))
     deployment.start("placement0")
     domain.wait_for_release()

@@ -265,13 +265,26 @@ def test_only_the_save_after_a_restart_of_the_hook_is_restored(site, is_suspende
 
 def test_memory_snapshot_during_a_stall_before_a_suspend_is_not_restored(site):
     host = site.source
+    previous_ids = list_memory_snapshot_ids(host)
     with host.pause_hook_processes():
         create_memory_snapshot(host, "/run/state")
         write_block(host, "vdb", "later")
         host.run_domain_command("suspend")
+    wait_for_new_memory_snapshot_id(host, previous_ids)
     host.run_domain_command("save", "/run/saved")
     with pytest.raises(CommandError, match="older than volume vd"):
         host.run_virsh("restore", "/run/state")
+    host.run_virsh("restore", "/run/saved")
+
+
+def test_save_is_restored_after_an_incomplete_status_file(site):
+    host = site.source
+    previous_ids = list_memory_snapshot_ids(host)
+    write_block(host, "vdb", "saved")
+    (host.root_directory / f"run/libvirt/qemu/{DOMAIN_NAME}.xml.new").write_text("<domstatus")
+    wait_for_new_memory_snapshot_id(host, previous_ids)
+    host.run_domain_command("save", "/run/state")
+    host.run_virsh("restore", "/run/state")
 
 
 def test_save_is_restored_after_a_stall_and_a_failed_save(site):
@@ -354,21 +367,25 @@ def test_memory_snapshot_without_a_status_file_is_not_restored(site):
             host.run_virsh("restore", "/run/state")
 
 
-def upgrade_hook(host):
+def upgrade_hook(host, has_follower=True):
     """The hook of version 0.5.0 gives neither the instance nor its images an id."""
     host.kill_hook_processes()
     (id_path,) = (host.root_directory / "run/remora-libvirt").glob(".snapshot-*")
     id_path.unlink()
-    host.record_domain()
-    host.wait_for_follower_exit()
+    if has_follower:
+        host.record_domain()
+        host.wait_for_follower_exit()
+    else:
+        host.change_volume("add-volume", "vdb")
 
 
 @pytest.mark.parametrize("is_fenced", [False, True])
 def test_memory_snapshot_from_before_an_upgrade_is_not_restored(site, is_fenced):
+    """The follower records the fenced instance's upgrade, and the release the other's."""
     host = site.source
     host.kill_hook_processes()
     create_memory_snapshot(host, "/run/state")
-    upgrade_hook(host)
+    upgrade_hook(host, has_follower=is_fenced)
     write_block(host, "vdb", "later")
     for volume in site.volumes if is_fenced else []:
         volume.run("detach", "--force")
