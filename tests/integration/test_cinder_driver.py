@@ -6,13 +6,14 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 from remora_openstack.cli import Cli, CommandError
 
-from tests.support.cluster import BUILD_DIRECTORY, MIB
+from tests.support.cluster import BUILD_DIRECTORY, GIB, MIB
 from tests.support.fake_openstack import FakeCinder, make_image, restore_rows
 from tests.support.guest import assert_fenced, connect_nbd
 from tests.support.waiting import wait_until
@@ -395,3 +396,36 @@ def test_revert_is_repeated_if_its_host_fails_before_the_first_write(cluster, ci
     with patch.object(Cli, "run_command_once", run_command):
         cinder.driver.revert_to_snapshot(None, volume, snapshot)
     assert read_prefix(cluster, volume) == b""
+
+
+def test_start_deletes_only_its_backends_partial_files(cinder):
+    volume = cinder.add_volume_row()
+    restarted_driver, other_driver = cinder.start_driver("host0"), cinder.start_driver("host1")
+
+    def restart_during_export(name, raw_path):
+        """The files are those that a kill at this point would leave."""
+        partial_path = Path(raw_path).with_name("remora-partial-abcdef")
+        partial_path.touch()
+        other_driver.do_setup(None)
+        assert partial_path.exists()
+        restarted_driver.do_setup(None)
+        assert not list(cinder.conversion_directory.iterdir())
+        raise Killed
+    with (patch.object(cinder.driver._store, "read_image", restart_during_export),
+          pytest.raises(Killed)):
+        cinder.driver.copy_volume_to_image(None, volume, None, {})
+
+
+def test_volume_is_usable_after_an_extend_that_cinder_has_not_recorded(cluster, cinder):
+    def get_size_gib(volume):
+        return cluster.run(f"volume show {volume.name}")["size_bytes"] / GIB
+
+    volume = cinder.create_volume()
+    old_snapshot = cinder.create_snapshot(volume)
+    assert run_until_killed(lambda: cinder.driver.extend_volume(volume, 3), 1)
+    sources = (old_snapshot, cinder.create_snapshot(volume), volume)
+    assert [get_size_gib(cinder.create_volume(source)) for source in sources] == [1, 3, 3]
+    cinder.driver.revert_to_snapshot(None, volume, old_snapshot)
+    for requested_size_gib, expected_size_gib in [(2, 3), (4, 4)]:
+        cinder.driver.extend_volume(volume, requested_size_gib)
+        assert get_size_gib(volume) == expected_size_gib

@@ -2,7 +2,6 @@
 
 import importlib
 import sys
-import tempfile
 import uuid
 from collections.abc import Callable
 from contextlib import nullcontext
@@ -23,8 +22,9 @@ class VolumeIsBusy(Exception):
 
 
 class CinderBaseDriver:
-    def __init__(self, configuration: Any) -> None:
+    def __init__(self, configuration: Any, host: str) -> None:
         self.configuration = configuration
+        self.host = host
 
     def unmanage(self, volume: Any) -> None:
         pass
@@ -47,6 +47,9 @@ class NovaBaseDriver:
 
     def get_volume_connector(self, instance: Any) -> Json:
         return {}
+
+    def _get_guest_cpu_config(self, flavor: Any, image_meta: Any, numa: Any, topology: Any) -> Any:
+        return SimpleNamespace(numa=numa)
 
     def _disconnect_volume(self, context: Any, connection_info: Json, instance: Any) -> None:
         self.volume_driver.disconnect_volume(connection_info, instance)
@@ -98,7 +101,8 @@ class FakeCinder:
         objects.SnapshotList.get_all = lambda _, filters: select_rows(self.snapshots, filters)
         objects.VolumeAttachmentList.get_all_by_volume_id = lambda _, volume_id: select_rows(
             self.attachments, {"volume_id": volume_id})
-        self._module.image_utils.temporary_file = self._make_temporary_path
+        self.conversion_directory = client_directory / "conversion"
+        self._module.cfg.CONF.image_conversion_dir = str(self.conversion_directory)
         self._module.image_utils.fetch_to_raw = (
             lambda _, image, image_id, path, *_1, **_2: Path(path).write_bytes(image["content"]))
         self.driver = self.start_driver("host0")
@@ -106,10 +110,7 @@ class FakeCinder:
     def start_driver(self, host: str) -> Any:
         return self._module.RemoraDriver(MagicMock(
             remora_cluster_directory=str(self._client_directory), remora_host=host,
-            remora_image_lifetime=0))
-
-    def _make_temporary_path(self) -> Any:
-        return nullcontext(tempfile.mktemp(dir=self._client_directory))
+            remora_image_lifetime=0), host=f"{host}@remora")
 
     def collect_garbage(self) -> None:
         self.driver._collect_garbage()

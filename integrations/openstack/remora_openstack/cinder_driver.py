@@ -2,6 +2,8 @@
 
 import os
 import re
+import shutil
+import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any
@@ -108,9 +110,23 @@ def record_disconnection(attachments: Sequence[Any], connector: Json) -> list[An
     return remaining
 
 
+def get_transfer_directory(backend: str) -> str:
+    """`backend` is HOST@BACKEND. Cinder takes each name that ends with it for a file of its own."""
+    return os.path.join(cfg.CONF.image_conversion_dir, f"{backend}.remora")
+
+
 @contextmanager
-def fetch_raw_image(context: Any, image_service: Any, image_id: str, volume: Any) -> Iterator[str]:
-    with image_utils.temporary_file() as path:
+def create_image_path(backend: str) -> Iterator[str]:
+    """The path is in a temporary directory, which also gets the partial file of an export."""
+    os.makedirs(get_transfer_directory(backend), exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=get_transfer_directory(backend)) as directory:
+        yield os.path.join(directory, "image")
+
+
+@contextmanager
+def fetch_raw_image(backend: str, context: Any, image_service: Any, image_id: str,
+                    volume: Any) -> Iterator[str]:
+    with create_image_path(backend) as path:
         image_utils.fetch_to_raw(context, image_service, image_id, path, "1M", size=volume.size,
                                  run_as_root=False)
         os.truncate(path, -(-os.path.getsize(path) // 512) * 512)
@@ -132,6 +148,8 @@ class RemoraDriver(driver.VolumeDriver):
         return OPTIONS
 
     def do_setup(self, context: Any) -> None:
+        # No transfer has started yet, so any file is from a killed process.
+        shutil.rmtree(get_transfer_directory(self.host), ignore_errors=True)
         loopingcall.FixedIntervalLoopingCall(self._collect_garbage).start(
             GARBAGE_COLLECTION_INTERVAL_S, GARBAGE_COLLECTION_INTERVAL_S, stop_on_exception=False)
 
@@ -227,17 +245,18 @@ class RemoraDriver(driver.VolumeDriver):
             return None, False  # Cinder verifies a signature only in its own download.
         self._store.clone_image(
             image_key, make_spec(volume),
-            lambda: fetch_raw_image(context, image_service, image_meta["id"], volume))
+            lambda: fetch_raw_image(self.host, context, image_service, image_meta["id"], volume))
         return None, True
 
     def copy_image_to_volume(self, context: Any, volume: Any, image_service: Any, image_id: str,
                              **options: Any) -> None:
-        with fetch_raw_image(context, image_service, image_id, volume) as path, lock_volume(volume):
+        with (fetch_raw_image(self.host, context, image_service, image_id, volume) as path,
+              lock_volume(volume)):
             self._store.write_image(volume.name, path)
 
     def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any,
                              image_meta: Json) -> None:
-        with image_utils.temporary_file() as path:
+        with create_image_path(self.host) as path:
             self._store.read_image(volume.name, path)
             volume_utils.upload_volume(context, image_service, image_meta, path, volume,
                                        run_as_root=False)

@@ -10,13 +10,13 @@ import os
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from remora_openstack import attachments
 from remora_openstack.cli import (EXISTS, MISSING, Cli, CommandError, Json, log_command_error,
                                   retry_transient_errors)
 from remora_openstack.deletions import (CLONE_SOURCE_PREFIX, STATE_LABEL_KEY, Deletions,
-                                        compute_digest, get_age_s)
+                                        compute_digest, format_snapshot_name, get_age_s)
 
 GIB = 2**30
 COPY_COUNT = 3
@@ -67,8 +67,10 @@ class VolumeStore:
                               f"{STATE_LABEL_KEY}=live")
 
     def resize_volume(self, name: str, size_gib: int) -> None:
-        self._deletions.cancel_volume_deletion(name)
-        self._cli.run_command("volume", "resize", name, f"--size={size_gib}GiB")
+        """A resize that Cinder has not recorded may have left the volume above `size_gib`."""
+        volume = self._deletions.cancel_volume_deletion(name)
+        size_bytes = max(size_gib * GIB, volume["size_bytes"])
+        self._cli.run_command("volume", "resize", name, f"--size={size_bytes}")
 
     def create_snapshots(self, snapshots: Sequence[str]) -> None:
         """Takes all VOLUME@NAME at one instant, or none."""
@@ -91,7 +93,7 @@ class VolumeStore:
 
     def clone_snapshot(self, snapshot: str, spec: VolumeSpec) -> None:
         self._deletions.cancel_snapshot_deletion(snapshot)
-        self._flatten_long_chain(self._create_clone(snapshot, spec))
+        self._flatten_long_chain(self._create_sized_clone(snapshot, spec))
 
     def clone_volumes(self, specs_by_source: Mapping[str, VolumeSpec]) -> None:
         """The clones have their sources' content of one instant."""
@@ -99,7 +101,7 @@ class VolumeStore:
                  for source, spec in specs_by_source.items()}
         self.create_snapshots(list(specs))
         # A snapshot without a clone could expire during a flatten.
-        for clone in [self._create_clone(snapshot, spec) for snapshot, spec in specs.items()]:
+        for clone in [self._create_sized_clone(snapshot, spec) for snapshot, spec in specs.items()]:
             self._flatten_long_chain(clone)
 
     def make_image_key(self, image: Json) -> str | None:
@@ -215,6 +217,15 @@ class VolumeStore:
         return (self._cli.run_command("volume", "clone", snapshot, *format_spec(spec),
                                       ignored_codes=(*EXISTS, *ignored_codes))
                 or self.find_volume(spec.name))
+
+    def _create_sized_clone(self, snapshot: str, spec: VolumeSpec) -> Json:
+        """After a resize that Cinder has not recorded, `snapshot` may exceed `spec.size_gib`."""
+        if clone := self._create_clone(snapshot, spec, ignored_codes=("invalid_argument",)):
+            return clone
+        for entry in self._cli.list_snapshots(snapshot.partition("@")[0]):
+            if format_snapshot_name(entry) == snapshot:
+                spec = replace(spec, size_gib=max(spec.size_gib, -(-entry["size_bytes"] // GIB)))
+        return self._create_clone(snapshot, spec)
 
     def _flatten_long_chain(self, clone: Json) -> None:
         if len(list(self._cli.list_ancestors(clone))) >= MAX_ANCESTOR_COUNT:
