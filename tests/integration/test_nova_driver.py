@@ -76,3 +76,18 @@ def test_evacuation_deletes_the_attachment_that_a_migration_has_left(evacuate):
 def test_connectors_of_one_host_differ():
     driver = import_driver("nova_driver").RemoraComputeDriver()
     assert driver.get_volume_connector(None) != driver.get_volume_connector(None)
+
+
+def test_instance_with_shared_memory_has_a_numa_cell():
+    module = import_driver("nova_driver")
+    module.config.LibvirtConfigGuestCPUNUMA = lambda: SimpleNamespace(cells=[])
+    module.config.LibvirtConfigGuestCPUNUMACell = SimpleNamespace
+
+    def get_numa_config(has_shared_memory, flavor_numa_config):
+        module.CONF.remora.shared_memory = has_shared_memory
+        return module.RemoraComputeDriver()._get_guest_cpu_config(
+            SimpleNamespace(vcpus=2, memory_mb=512), None, flavor_numa_config, None).numa
+    assert get_numa_config(True, None) == SimpleNamespace(
+        cells=[SimpleNamespace(id=0, cpus={0, 1}, memory=512 * 1024)])
+    assert get_numa_config(True, "two cells") == "two cells"
+    assert get_numa_config(False, None) is None

@@ -1,17 +1,22 @@
 """`remora domain add-volume` and `remove-volume`, under real libvirt daemons."""
 
+import re
+
 import pytest
 
 from tests.qemu.disks import assert_disk_rejects_requests, read_block, write_block
-from tests.qemu.libvirt import DISK_TEMPLATES
+from tests.qemu.libvirt import DISK_TEMPLATES, MEMORY_MIB
 from tests.qemu.test_libvirt import (  # noqa: F401
     LIVE_OPTIONS, error_policy, frontend, pytestmark, site)
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import connect_nbd
+from tests.support.keeper import kill_daemon_and_keeper
+from tests.support.known_bugs import expect_bug
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
 
 only_nbd = pytest.mark.parametrize("frontend", ["nbd"])
+only_vhost_user = pytest.mark.parametrize("frontend", ["vhost-user"])
 
 
 @pytest.fixture
@@ -118,3 +123,48 @@ def test_domain_with_added_volume_is_restored_only_if_unchanged(site, volume):  
     volume.run("detach")
     with pytest.raises(CommandError, match="older than volume added"):
         site.source.run_domain_command("start")
+
+
+@only_vhost_user
+def test_domain_with_numa_cell_gains_a_disk_after_libvirtd_restart(site, volume):  # noqa: F811
+    host = site.source
+    host.run_domain_command("destroy")
+    site.wait_for_release(host)
+    # The cell of docs/qemu.md replaces the memory arguments, which only a migration needs.
+    site.xml = re.sub(
+        "<qemu:commandline>.*</qemu:commandline>",
+        f"<cpu><numa><cell id='0' cpus='0-1' memory='{MEMORY_MIB}' unit='MiB'/></numa></cpu>",
+        site.xml)
+    site.boot(host)
+    host.restart_daemon()
+    host.wait_for_agent()
+    plug_disk(host, "vhost-user")
+    wait_for_disk(host)
+    write_block(host, "vdd", "first")
+    assert read_block(host, "vdd") == "first"
+
+
+@only_vhost_user
+def test_domain_without_numa_cell_gains_a_disk_after_libvirtd_restart(site, volume):  # noqa: F811
+    site.source.restart_daemon()
+    site.source.wait_for_agent()
+    with expect_bug("G235", CommandError):
+        try:
+            plug_disk(site.source, "vhost-user")
+        except CommandError as error:
+            assert "requires shared memory" in str(error)
+            raise
+
+
+@only_vhost_user
+def test_plugged_disk_reconnects(site, volume):  # noqa: F811
+    plug_disk(site.source, "vhost-user")
+    wait_for_disk(site.source)
+    write_block(site.source, "vdd", "first")
+    kill_daemon_and_keeper(site.deployment, "host0")
+    site.deployment.start("host0")
+    site.deployment.wait_until_up("host0")
+    write_block(site.source, "vdb", "first")  # This disk has the same reconnection interval.
+    with expect_bug("G234", TimeoutError):
+        site.source.run_command("dd if=/dev/zero of=/dev/vdd bs=4096 count=1 oflag=direct",
+                                timeout_s=3)

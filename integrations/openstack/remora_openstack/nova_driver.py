@@ -224,6 +224,17 @@ class RemoraComputeDriver(driver.LibvirtDriver):
             if nbd_socket in list_remora_sockets(guest):
                 raise exception.ExtendVolumeNotSupported()
 
+    def _get_guest_cpu_config(self, flavor: Any, *arguments: Any) -> Any:
+        """After its restart, libvirt 9.0 recognizes shared memory only in a NUMA cell, and refuses
+        to hot-plug a vhost-user disk into a domain without one."""
+        cpu = super()._get_guest_cpu_config(flavor, *arguments)
+        if CONF.remora.shared_memory and cpu and not cpu.numa:
+            cell = config.LibvirtConfigGuestCPUNUMACell()
+            cell.id, cell.cpus, cell.memory = 0, set(range(flavor.vcpus)), flavor.memory_mb * 1024
+            cpu.numa = config.LibvirtConfigGuestCPUNUMA()
+            cpu.numa.cells.append(cell)
+        return cpu
+
     def _get_guest_memory_backing_config(self, *arguments: Any) -> Any:
         backing = super()._get_guest_memory_backing_config(*arguments)
         # Nova already shares huge pages and file-backed memory.
