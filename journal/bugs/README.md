@@ -13,7 +13,9 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [G85](G85-full-thin-store-stops-cleaning.md), rest | A thin store that does not recycle starts on a full file system without a reserved segment | Writes wait until space is freed |
 | [L146](L146-G220-sampled-status-file.md), rest | libvirt cannot create its status file during a whole memory snapshot, and the instance is saved later | `virsh restore` accepts the snapshot's image after later writes |
 | [L147](L127-L147-writes-with-a-saved-id.md), rest | An instance with a memory snapshot of 0.5.0 ends before `remora-activate` has run on its host | The same |
-| [K18](K18-nested-transactions.md) | Any certificate that etcd 3.4.23 accepts | It can change any key. 3.4.45 fixes that, but hides a restore of etcd from the daemons |
+| [L156](L127-L147-writes-with-a-saved-id.md) | A daemon of 0.5.0 ends the attachment of such an instance, after a migration or a fence | The same |
+| [L87](L87-late-swap-error.md), rest | Nova or Cinder fails just after the pivot of a volume swap | The instance returns to the old volume |
+| [K18](K18-nested-transactions.md), [W210](W210-restore-detection-ends-silently.md) | Any certificate that etcd 3.4.23 accepts | It can change any key. 3.4.45 fixes that, but hides a restore of etcd from the daemons |
 | [L13](L13-connection-keeper.md), rest | The daemon and the keeper both end during a vhost-user migration | The guest can run with stale memory |
 | [G114, K10](G114-K10-upgrade-from-0.4.1.md) | An upgrade from 0.4.1: a volume is attached between the check and the switch, or a domain stops on a host that is not yet activated | The volume waits, or stays attached |
 | [G161](G160-G161-remaining-refusals-of-a-rollback.md), rest | A command of 0.5.0 flattens a clone, or a rollback's owner runs 0.5.0 | It can be refused although it fits |
@@ -21,6 +23,10 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [G207](G189-rollback-to-a-damaged-snapshot.md), rest | The placement leader changes while a rollback verifies its snapshot | A deletion of that snapshot succeeds, and the rollback fails |
 | [G86](G86-repeated-migration-reuses-an-attachment.md), rest | A migration's destination reboots before it returns the volume | The source waits for `volume abort-migration` |
 | [G229](G229-resume-before-the-reconnection.md) | The daemon and keeper end while a vhost-user guest is paused, and it resumes before QEMU 7.2 has reconnected | Its disk waits until another suspend and resume |
+| [G234](G234-hot-plugged-disk-never-reconnects.md) | The daemon and keeper end under a vhost-user disk that libvirt 9.0 has hot-plugged | Its requests wait until the domain migrates or restarts |
+| [G235](G235-hot-plug-after-libvirtd-restart.md), rest | libvirtd 9.0 restarts under a domain without a NUMA cell | It accepts no further vhost-user disk until then |
+| [G237](G237-merged-read-of-damaged-copies.md), rest | Only spares hold a write, and every full copy is damaged within the range of a query of extents | That query waits until a store has space |
+| [G239](G239-writes-starve-on-a-slow-etcd.md), rest | etcd's latency is about 5 s | Commands fail after 10 to 51 s, mostly without naming etcd |
 | [G103](G102-G103-rollback-or-flatten-without-space.md), rest | A guest grows during a flatten in an overcommitted cluster | The flatten fills the stores, and cannot be cancelled |
 | [G155](G154-G155-loss-of-one-of-two-zones.md), rest | The owner of a `spread` volume fails within 2 s of the other zone | The volume waits |
 | [G151](G107-G151-G152-ancestors-need-etcd.md), rest | A clone migrates without a preparation to a host that cannot reach its parent | It succeeds, and inherited reads wait |
@@ -166,7 +172,8 @@ These have no report of their own:
   [W180-repeated-address-in-a-read](W180-repeated-address-in-a-read.md), [W195-salvage-beside-a-repair](W195-salvage-beside-a-repair.md),
   [W203-status-probes-in-series](W203-status-probes-in-series.md), [W204-short-max-downtime](W204-short-max-downtime.md),
   [W205-host-events-after-a-leader-change](W205-host-events-after-a-leader-change.md), [W206-duplicate-series](W206-duplicate-series.md),
-  [W207-search-of-the-status-page](W207-search-of-the-status-page.md), [W208-reboot-label-without-a-reason](W208-reboot-label-without-a-reason.md).
+  [W207-search-of-the-status-page](W207-search-of-the-status-page.md), [W208-reboot-label-without-a-reason](W208-reboot-label-without-a-reason.md),
+  [W210-restore-detection-ends-silently](W210-restore-detection-ends-silently.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -252,7 +259,11 @@ These have no report of their own:
   [G224-W198-hung-verification-and-failed-standby](G224-W198-hung-verification-and-failed-standby.md), [G225-spelling-of-an-address](G225-spelling-of-an-address.md),
   [G228-probe-of-a-small-record](G228-probe-of-a-small-record.md), [G229-resume-before-the-reconnection](G229-resume-before-the-reconnection.md),
   [G230-twin-beside-an-expired-certificate](G230-twin-beside-an-expired-certificate.md), [G232-host-failure-in-a-driver-call](G232-host-failure-in-a-driver-call.md),
-  [G233-machine-replacement-steps](G233-machine-replacement-steps.md).
+  [G233-machine-replacement-steps](G233-machine-replacement-steps.md), [G234-hot-plugged-disk-never-reconnects](G234-hot-plugged-disk-never-reconnects.md),
+  [G235-hot-plug-after-libvirtd-restart](G235-hot-plug-after-libvirtd-restart.md), [G237-merged-read-of-damaged-copies](G237-merged-read-of-damaged-copies.md),
+  [G238-restart-renews-allowance-beside-a-large-map](G238-restart-renews-allowance-beside-a-large-map.md),
+  [G239-writes-starve-on-a-slow-etcd](G239-writes-starve-on-a-slow-etcd.md), [G241-killed-upload-leaks-files](G241-killed-upload-leaks-files.md),
+  [G242-unrecorded-extend](G242-unrecorded-extend.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
@@ -267,7 +278,8 @@ These have no report of their own:
   [P32-copies-of-discarded-ranges](P32-copies-of-discarded-ranges.md), [P34-snapshot-exports-ignore-copy-rate](P34-snapshot-exports-ignore-copy-rate.md),
   [P35-repeated-rollback](P35-repeated-rollback.md), [P36-window-closed-by-external-delay](P36-window-closed-by-external-delay.md),
   [P38-needless-real-time-priority](P38-needless-real-time-priority.md), [P47-repairs-starve-merged-reads](P47-repairs-starve-merged-reads.md),
-  [P48-budget-of-former-cores](P48-budget-of-former-cores.md), [P62-blocking-lookup-in-a-send](P62-blocking-lookup-in-a-send.md).
+  [P48-budget-of-former-cores](P48-budget-of-former-cores.md), [P62-blocking-lookup-in-a-send](P62-blocking-lookup-in-a-send.md),
+  [P65-idle-cores-of-the-start](P65-idle-cores-of-the-start.md).
 - **Other:** [E1-thread-sanitizer-suppressions](E1-thread-sanitizer-suppressions.md), [K6-removed-host-returns](K6-removed-host-returns.md),
   [K8-commands-on-a-rolled-back-etcd](K8-commands-on-a-rolled-back-etcd.md), [K11-second-hung-etcd-member](K11-second-hung-etcd-member.md),
   [K13-commands-that-race-an-owner-change](K13-commands-that-race-an-owner-change.md), [K18-nested-transactions](K18-nested-transactions.md),
