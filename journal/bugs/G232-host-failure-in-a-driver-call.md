@@ -1,6 +1,6 @@
 # G232: the Cinder driver did not repeat a call whose host restarted
 
-- **Found by** an independent OpenStack tester. A regression of G189's verification pass, and the rest of G120.
+- **Found by** an independent model tester of OpenStack. A regression of G189's verification pass, and the rest of G120.
 - **Symptom:** a reload or crash of the host during that pass left Cinder's volume in `error`, with its data unchanged.
 - **Cause:** a host's failure has the code `failed_precondition`. The driver repeated that code only for an incomplete volume, and the pass precedes the first write.
 - **Elsewhere:** 16 commands like the driver's ran beside a killed host. `volume attach` and `volume create --host`, which caches an image, have that code too, as has the attach in a reimage. The others succeed or give `aborted`.

@@ -1,6 +1,6 @@
 # W204: a short `--max-downtime` was ignored
 
-- **Found by** an independent tester of the operator's tools.
+- **Found by** an independent model tester of the operator's tools.
 - **Symptom:** with `--max-downtime 5`, a host that stayed down got no `host_down` and no repair until the replacement delay had passed.
 - **Cause:** `HostView::is_overdue()` took the longer of the two, so that the default of one hour would not shorten a longer delay.
 - **Fix:** a grant's value applies as it is. The default is the longer of one hour and the delay, chosen at the request.
