@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import nullcontext
 
 import nbd
 import pytest
@@ -12,7 +13,7 @@ import pytest
 from tests.integration import test_libvirt_hook
 from tests.integration.test_libvirt_hook import BLOCK, DOMAIN_UUID, Domain, get_hosts
 from tests.support.cluster import MIB, CommandError
-from tests.support.hook_processes import kill_hook_processes, wait_for_hook_exit
+from tests.support.hook_processes import kill_hook_processes, list_hook_processes, wait_for_hook_exit
 from tests.support.known_bugs import expect_bug
 from tests.support.nbd_handle import NbdHandle
 from tests.integration.test_devices import run_or_skip
@@ -315,3 +316,35 @@ def test_limit_does_not_delay_requests_during_the_pause(deployment, volumes, sou
                        timeout_s=3)
     source.save_status("paused", "migration", "perform3")
     wait_until(lambda: count_pending_requests() == 0, description="the replies")
+
+
+def create_old_memory_snapshot(source):
+    """Returns its metadata. The hook of version 0.5.0 gives neither it nor the instance an id."""
+    kill_hook_processes(source.pid_directory)
+    (id_path,) = source.link_directory.glob(".snapshot-*")
+    id_path.unlink()
+    entries = "".join(f"<attachment volume='{name}' previous_writer_id='0' "
+                      f"id='0x{(source.link_directory / name / 'nbd').readlink().stem}'/>"
+                      for name in source.handles)
+    return (f"<metadata><attachments xmlns='urn:remora:attachments'>{entries}</attachments>"
+            "</metadata>")
+
+
+def activate_hook(source):
+    source.run_hook("record")
+    wait_until(lambda: len(list_hook_processes(source.pid_directory)) == 4,
+               description="the hook's follower to exit")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="fanotify needs root")
+@pytest.mark.parametrize("is_activated", [False, True])
+def test_old_memory_snapshot_is_refused_after_a_fence(volumes, source, is_activated):
+    metadata = create_old_memory_snapshot(source)
+    if is_activated:
+        activate_hook(source)
+    source.write_all()
+    for volume in volumes:
+        volume.run("detach", "--force")
+    with nullcontext() if is_activated else expect_bug("L147", pytest.fail.Exception):
+        with pytest.raises(CommandError, match="older than volume"):
+            source.run_restore_hook(metadata)

@@ -7,10 +7,8 @@ import pytest
 from tests.integration import test_libvirt_hook_instances as instances
 from tests.support.cluster import BUILD_DIRECTORY, CommandError, install_program
 from tests.support.deployment import Deployment, create_deployment, start_cluster
-from tests.support.hook_processes import kill_hook_processes, list_hook_processes
 from tests.support.known_bugs import expect_bug
 from tests.support.previous_release import get_previous_program
-from tests.support.waiting import wait_until
 
 volumes, pid_directory, source = instances.volumes, instances.pid_directory, instances.source
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="fanotify needs root")
@@ -30,20 +28,12 @@ def deployment(monkeypatch, tmp_path):
 
 
 def test_old_memory_snapshot_is_refused_after_a_takeover_by_the_previous_version(volumes, source):
-    entries = "".join(f"<attachment volume='{volume.name}' previous_writer_id='0' "
-                      f"id='0x{(source.link_directory / volume.name / 'nbd').readlink().stem}'/>"
-                      for volume in volumes)
-    kill_hook_processes(source.pid_directory)
-    (id_path,) = source.link_directory.glob(".snapshot-*")
-    id_path.unlink()
-    source.run_hook("record")
-    wait_until(lambda: len(list_hook_processes(source.pid_directory)) == 4,
-               description="the hook's follower to exit")
+    metadata = instances.create_old_memory_snapshot(source)
+    instances.activate_hook(source)
     source.write_all()
     for volume in volumes:
         volume.attach("host1", is_forced=True)
         volume.run("detach")
     with expect_bug("L156", pytest.fail.Exception):
         with pytest.raises(CommandError, match="older than volume"):
-            source.run_restore_hook("<metadata><attachments xmlns='urn:remora:attachments'>"
-                                    f"{entries}</attachments></metadata>")
+            source.run_restore_hook(metadata)
