@@ -12,6 +12,7 @@
 **Cost.** One write to etcd for each volume of a domain that runs across the upgrade.
 
 **No fix is possible** if the instance ends before that write. The record and the image are then those that 0.5.0 leaves after a valid save, which must be restored.
+That case of `test_old_memory_snapshot_is_refused_after_a_fence` is expected to fail.
 Root can also still write through the socket of a domain that runs, which corrupts that guest with or without a save.
 
 **L156 is open.** A daemon of 0.5.0 that closes the epoch, as a migration's destination or a fence's deputy, stores the plain attachment id. The untried fix is a new field
