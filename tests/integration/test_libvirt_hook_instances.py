@@ -13,7 +13,8 @@ import pytest
 from tests.integration import test_libvirt_hook
 from tests.integration.test_libvirt_hook import BLOCK, DOMAIN_UUID, Domain, get_hosts
 from tests.support.cluster import MIB, CommandError
-from tests.support.hook_processes import kill_hook_processes, list_hook_processes, wait_for_hook_exit
+from tests.support.hook_processes import (
+    kill_hook_processes, list_hook_processes, wait_for_hook_exit)
 from tests.support.known_bugs import expect_bug
 from tests.support.nbd_handle import NbdHandle
 from tests.integration.test_devices import run_or_skip
