@@ -32,3 +32,33 @@ written again, `--force` needs another salvage, while a deletion without it does
 **Tests.** `SalvageProtectsWritesAfterAChangeOfLeader`, `SalvageProtectsWritesFromAConcurrentDeletion`, `SalvageProtectsWritesInALaterEpoch` and
 `AnsweringMemberWithALaterWriteBlocksTheDeletionAfterASalvage` each have a mutation in `deletion_rules.toml`. Others: `SalvageLeavesNoKeyAfterAnUnforcedDeletion`,
 `KeepsTheLastSalvageUntilItsVolumeIsDeleted`, `SalvageKeepsItsCopyAndFailsUnlessItIsRecorded`.
+
+## L155, W209: the volume changed between the salvage and the deletion
+
+An independent model tester found both in the fixes above.
+
+| Id | Symptom | Cause |
+|---|---|---|
+| L155 | The awaited hosts returned, the volume healed, and they were drained or failed again. The deletion destroyed a write that the salvage lacked. | A write below the salvage's end was protected only by host name, and a catch-up copied it to other hosts. |
+| W209 | After a complete salvage and a drain, a host that was down during the deletion reported `writes_lost`. The advised recovery restored the volume. | Its tombstone had the salvage's end without the later releases. |
+
+**Fix.** An incomplete salvage describes one state of the volume. It is *outdated* once a later epoch has opened. With awaited hosts it also is once one of them has returned or lost
+its member, because the owner of an open epoch then copies writes too, and under a new leader, which has not observed them. An outdated salvage has the end 0, and the existing rules do the
+rest: an answering member with any write refuses the deletion, and a silent one keeps its replica. Otherwise releases do not count for silent hosts either, unless a removal or a recovery may have abandoned them.
+The salvage's key has a `missing_proof`, possibly empty, exactly if an unread member may have a write that it lacks.
+
+| Option | Verdict |
+|---|---|
+| Refuse each deletion after an outdated salvage | If no member answers, the salvage cannot be repeated. |
+| Refuse while an awaited host is up | A host with a failed store is awaited by each repeated salvage. |
+| Compare only the epoch | It misses a catch-up in an epoch that was open during the salvage. |
+| Compare the record's revision | The deletion itself changes the record when it ends a repair. |
+
+**Cost.** An incomplete salvage must be repeated after those events, even if nothing was copied.
+
+**Limits.** A host that is up both when the salvage is recorded and at the deletion counts as unchanged. Its own member still keeps its writes, unless its store has failed again.
+A removed host, or any silent host after a recovery, may still report a release as a lost write. A command of 0.5.0 does not report that its salvage is incomplete.
+
+**Tests.** `LaterEpochOutdatesAnIncompleteSalvage`, `TemporaryReturnOfAnAwaitedHostOutdatesASalvage` and `ChangeOfLeaderOutdatesASalvageWithAwaitedHosts` each have a mutation, and repeat the
+salvage to delete the volume. W209: `SilentMemberObeysTheDeletionAfterACompleteSalvageAndARelease`. `SalvageProtectsWritesInALaterEpoch` now stops the members before the deletion,
+which they would refuse, and requires all three copies to remain instead of one.

@@ -82,6 +82,35 @@ class RecordedDeletionTest : public IdleClusterFixture {
     return std::ranges::count_if(full_hosts, has_replica);
   }
 
+  // Records a salvage that has not read a replica on `host`, and lacks earlier writes.
+  void record_incomplete_salvage(Host& host) {
+    MonitoredVolume salvaged(cluster->environment, volume->record);
+    salvaged.record.mutable_missing_proof()->add_awaited_hosts(host.get_name());
+    simulation->get_operator().finish_salvage(salvaged, Sequence(volume->record.last_end()));
+    ASSERT_TRUE(simulation->run_for(1s));
+    ASSERT_TRUE(has_salvage_key());
+  }
+  void check_deletion_needs_another_salvage() {
+    Operator& client = simulation->get_operator();
+    client.force_deletion(*volume);
+    ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 60s));
+    if (read_volume_key().revision == 0) {
+      cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+      return;
+    }
+    ASSERT_NO_FATAL_FAILURE(record_incomplete_salvage(*first_peer));
+    force_deletion();
+  }
+  void run_epoch_without_writes() {
+    ASSERT_TRUE(run_command(Command::kAttach, *owner));
+    ASSERT_TRUE(run_command(Command::kDetach, *owner));
+    ASSERT_TRUE(simulation->run_for(5s));
+  }
+  void crash_host(Host& host) {
+    host.get_process().crash();
+    ASSERT_TRUE(simulation->run_for(8s));
+  }
+
   // No simulated event depends on their order.
   std::set<Host*> all_hosts;
   std::set<Host*> full_hosts;
@@ -132,23 +161,56 @@ TEST_P(RecordedDeletionTest, SalvageProtectsWritesFromAConcurrentDeletion) {
 TEST_P(RecordedDeletionTest, SalvageProtectsWritesInALaterEpoch) {
   MonitoredVolume salvaged(cluster->environment, volume->record);
   salvaged.record.mutable_missing_proof()->add_awaited_hosts(first_peer->get_name());
-  ASSERT_TRUE(run_command(Command::kAttach, *owner));
-  ASSERT_TRUE(run_command(Command::kDetach, *owner));
-  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_NO_FATAL_FAILURE(run_epoch_without_writes());
   ASSERT_GT(volume->record.opened_epoch(), salvaged.record.opened_epoch());
-  // No member has a later write, so only the tombstones can protect the awaited one.
   simulation->get_operator().finish_salvage(salvaged, Sequence(volume->record.last_end()));
   ASSERT_TRUE(simulation->run_for(1s));
-  if (delete_salvaged_volume() == 0)
+  // No member answers, so only the tombstones can protect what the later epoch has copied.
+  run_only_hosts(unlisted_hosts);
+  if (delete_salvaged_volume() != kCopyCount)
     cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+}
+
+TEST_P(RecordedDeletionTest, LaterEpochOutdatesAnIncompleteSalvage) {
+  ASSERT_NO_FATAL_FAILURE(record_incomplete_salvage(*first_peer));
+  ASSERT_NO_FATAL_FAILURE(run_epoch_without_writes());
+  check_deletion_needs_another_salvage();
+}
+
+TEST_P(RecordedDeletionTest, TemporaryReturnOfAnAwaitedHostOutdatesASalvage) {
+  // Unlike a member's return, that of a former member's host opens no epoch.
+  Host* host = std::ranges::min(unlisted_hosts, {}, &Host::get_name);
+  const uint64_t epoch = volume->record.opened_epoch();
+  ASSERT_NO_FATAL_FAILURE(crash_host(*host));
+  ASSERT_NO_FATAL_FAILURE(record_incomplete_salvage(*host));
+  host->start_daemon();
+  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_NO_FATAL_FAILURE(crash_host(*host));
+  ASSERT_EQ(volume->record.opened_epoch(), epoch);
+  check_deletion_needs_another_salvage();
+}
+
+TEST_P(RecordedDeletionTest, ChangeOfLeaderOutdatesASalvageWithAwaitedHosts) {
+  ASSERT_NO_FATAL_FAILURE(record_incomplete_salvage(*first_peer));
+  stop_placement();
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(20s));
+  check_deletion_needs_another_salvage();
+}
+
+TEST_P(RecordedDeletionTest, SilentMemberObeysTheDeletionAfterACompleteSalvageAndARelease) {
+  simulation->get_operator().finish_salvage(*volume, Sequence(volume->record.last_end()));
+  ASSERT_TRUE(simulation->run_for(1s));
+  ASSERT_NO_FATAL_FAILURE(run_epoch_without_writes());
+  ASSERT_NO_FATAL_FAILURE(crash_host(*first_peer));
+  if (delete_salvaged_volume() != 0)
+    cluster->environment.report_violation("recorded deletion undone");
 }
 
 TEST_P(RecordedDeletionTest, ReleaseAfterASalvageBlocksNoDeletion) {
   simulation->get_operator().finish_salvage(*volume, Sequence(volume->record.last_end()));
   ASSERT_TRUE(simulation->run_for(1s));
-  ASSERT_TRUE(run_command(Command::kAttach, *owner));
-  ASSERT_TRUE(run_command(Command::kDetach, *owner));
-  ASSERT_TRUE(simulation->run_for(5s));
+  ASSERT_NO_FATAL_FAILURE(run_epoch_without_writes());
   EXPECT_EQ(delete_salvaged_volume(), 0);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/status_macros.h"
 #include "metadata/dependents.h"
+#include "metadata/generation.h"
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "metadata/labels.h"
@@ -84,20 +85,28 @@ uint64_t get_last_salvaged_sequence(const proto::VolumeRecord& salvage,
   return record.last_write_sequence() > end ? end : std::max(end, record.last_end());
 }
 
-// Any write of a member on the awaited hosts of `salvage` may be one that it lacks. A host that is
-// down may have been abandoned with writes whose sequences the releases have reused.
-void add_salvaged_end(const HostTable& hosts, const proto::VolumeRecord& salvage,
+bool has_member_on(const proto::VolumeRecord& record, const std::string& host) {
+  return std::ranges::count(record.members(), host, &proto::Member::host) != 0;
+}
+
+// Any write of a member on the awaited hosts of `salvage` may be one that it lacks, and so may any
+// member's if it `is_outdated`. A host's removal or a recovery may have abandoned a silent member
+// with writes whose sequences the releases have reused.
+void add_salvaged_end(const HostTable& hosts, const proto::VolumeRecord& salvage, bool is_outdated,
                       const proto::VolumeRecord& record, Transaction& transaction) {
+  const bool is_recovered = metadata::get_generation(Epoch(salvage.opened_epoch())) !=
+                            metadata::get_generation(Epoch(record.opened_epoch()));
   const auto& awaited_hosts = salvage.missing_proof().awaited_hosts();
   for (auto& put : transaction.puts) {
     if (!metadata::is_tombstone_key(put.key)) continue;
     auto tombstone = *metadata::decode_value<proto::Tombstone>({put.key, put.value, 1});
     tombstone.mutable_salvaged_end()->set_epoch(salvage.opened_epoch());
     const std::string host(metadata::get_order_host(put.key));
-    const bool is_awaited = std::ranges::count(awaited_hosts, host) != 0;
-    const uint64_t sequence = hosts.get_host(host).is_up
-                                  ? get_last_salvaged_sequence(salvage, record)
-                                  : salvage.committed_sequence();
+    const bool is_awaited = is_outdated || std::ranges::count(awaited_hosts, host) != 0;
+    const HostView& view = hosts.get_host(host);
+    const bool may_be_abandoned = !view.is_up && (view.is_retiring || is_recovered);
+    const uint64_t sequence = may_be_abandoned ? salvage.committed_sequence()
+                                               : get_last_salvaged_sequence(salvage, record);
     tombstone.mutable_salvaged_end()->set_sequence(is_awaited ? 0 : sequence);
     put.value = metadata::encode_value(tombstone);
   }
@@ -298,37 +307,58 @@ void VolumeCommands::attempt_deletion(VolumeId volume, Deletion deletion, EmptyC
     check_for_lost_snapshots(context_, *current, deletion.is_forced, delete_if_unserved);
     if (!deletion.is_forced)
       return check_unserved(context_, record, std::nullopt, std::move(delete_if_unserved));
-    auto check_salvage = [this, record, attempt](KeyValue entry, StatusCallback done) {
+    auto check_salvage = [this, attempt](KeyValue entry, StatusCallback done) {
       attempt->salvage = std::move(entry);
-      check_forced_deletion(record, attempt->salvage, std::move(done));
+      check_forced_deletion(*attempt, std::move(done));
     };
     context_.store.read(metadata::get_salvage_key(VolumeId(record.id())),
                         lifetime_.guard(on_success(std::move(delete_if_unserved), check_salvage)));
   });
 }
 
-void VolumeCommands::check_forced_deletion(const proto::VolumeRecord& record,
-                                           const KeyValue& salvage_entry, StatusCallback done) {
-  if (salvage_entry.revision == 0)
+// An incomplete salvage identifies the members that may have the writes that it lacks. That holds
+// only until an owner can copy those writes: in a later epoch, or from an awaited host.
+bool VolumeCommands::is_salvage_outdated(const proto::VolumeRecord& salvage,
+                                         const proto::VolumeRecord& record) const {
+  if (!salvage.has_missing_proof()) return false;
+  if (salvage.opened_epoch() != record.opened_epoch()) return true;
+  const auto found = salvages_.find(VolumeId(record.id()));
+  if (found == salvages_.end()) return !salvage.missing_proof().awaited_hosts().empty();
+  return std::ranges::any_of(found->second.awaited_hosts, [&](const auto& entry) {
+    const HostView& host = context_.hosts.get_host(entry.first);
+    // A host that stays up is awaited for another cause, such as a failed store.
+    const AwaitedHost& awaited = entry.second;
+    return (host.report_time > found->second.time && !(awaited.was_up && host.is_up)) ||
+           (awaited.had_member && !has_member_on(record, entry.first));
+  });
+}
+
+void VolumeCommands::check_forced_deletion(Deletion& deletion, StatusCallback done) {
+  const proto::VolumeRecord& record = deletion.last_volume.record;
+  deletion.is_salvage_outdated = false;
+  if (deletion.salvage.revision == 0)
     return check_unserved(context_, record, std::nullopt, std::move(done));
-  const auto salvage = metadata::decode_value<proto::VolumeRecord>(salvage_entry);
+  const auto salvage = metadata::decode_value<proto::VolumeRecord>(deletion.salvage);
   if (!salvage.ok()) return done(salvage.status());
+  deletion.is_salvage_outdated = is_salvage_outdated(*salvage, record);
   // Only the leader that has recorded the salvage knows which hosts have been silent ever since.
   std::optional<Instant> salvage_time;
-  const auto found = salvage_times_.find(VolumeId(record.id()));
-  if (found != salvage_times_.end() && salvage->opened_epoch() == record.opened_epoch())
-    salvage_time = found->second;
-  // The silent hosts may have returned to the owner only, or to a deputy in a later epoch.
+  const auto found = salvages_.find(VolumeId(record.id()));
+  if (found != salvages_.end() && salvage->opened_epoch() == record.opened_epoch())
+    salvage_time = found->second.time;
+  // The silent hosts may have returned to the owner only, or to a deputy in a later epoch. An
+  // outdated salvage may lack any write, and can be repeated if a member answers.
   find_write_above(
-      context_, record, get_last_salvaged_sequence(*salvage, record),
+      context_, record,
+      deletion.is_salvage_outdated ? 0 : get_last_salvaged_sequence(*salvage, record),
       [this, record, salvage_time, done = std::move(done)](bool has_later_commit) mutable {
         if (!has_later_commit)
           return check_unserved(context_, record, salvage_time, std::move(done));
         check_unserved(context_, record, std::nullopt,
                        [name = record.name(), done = std::move(done)](absl::Status status) mutable {
                          status.Update(absl::FailedPreconditionError(fmt::format(
-                             "a member of volume '{}' has writes that its salvage lacks; repeat "
-                             "the salvage, or delete it without --force",
+                             "a member of volume '{}' has writes that its salvage may lack; "
+                             "repeat the salvage, or delete it without --force",
                              name)));
                          done(status);
                        });
@@ -351,7 +381,7 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
     if (deletion.salvage.revision != 0) {
       add_salvaged_end(context_.hosts,
                        *metadata::decode_value<proto::VolumeRecord>(deletion.salvage),
-                       deletion.last_volume.record, transaction);
+                       deletion.is_salvage_outdated, deletion.last_volume.record, transaction);
     }
     transaction.deletes.push_back(salvage_key);
     transaction.puts.push_back({.key = metadata::kLastDeletionKey});
@@ -374,7 +404,7 @@ void VolumeCommands::execute_deletion(const VersionedVolume& volume, Deletion de
 }
 
 void VolumeCommands::confirm_deletion(const Deletion& deletion, EmptyCallback done) {
-  salvage_times_.erase(VolumeId(deletion.last_volume.record.id()));
+  salvages_.erase(VolumeId(deletion.last_volume.record.id()));
   confirm_change(context_, lifetime_, deletion.last_volume,
                  deletion.is_forced ? ChangeKind::kForcedDeletion : ChangeKind::kDeletion,
                  [done = std::move(done)](const absl::Status& status) mutable {
@@ -481,11 +511,14 @@ void VolumeCommands::finish_salvage(const proto::VolumeRecord& record, const Com
   salvage.set_id(record.id());
   salvage.set_opened_epoch(record.opened_epoch());
   salvage.set_committed_sequence(record.committed_sequence());
-  *salvage.mutable_missing_proof() = record.missing_proof();
-  auto handle_result = [this, id, salvage, limits](const TransactionResult& result,
-                                                   EmptyCallback done) {
-    if (!result.is_applied) return finish_salvage(salvage, limits, std::move(done));
-    salvage_times_[id] = context_.loop.get_time();
+  if (record.has_missing_proof()) *salvage.mutable_missing_proof() = record.missing_proof();
+  auto handle_result = [this, id, record, limits](const TransactionResult& result,
+                                                  EmptyCallback done) {
+    if (!result.is_applied) return finish_salvage(record, limits, std::move(done));
+    SalvageObservation& observation = salvages_[id] = {context_.loop.get_time(), {}};
+    for (const std::string& host : record.missing_proof().awaited_hosts())
+      observation.awaited_hosts[host] = {context_.hosts.get_host(host).is_up,
+                                         has_member_on(record, host)};
     done(proto::Empty());
   };
   context_.catalog.read_volume(

@@ -48,7 +48,8 @@ class VolumeCommands {
   void check_fence(const proto::NamedHostRequest& request, EmptyCallback done);
   // With a salvage, the operator has given up the members of `record` that do not answer. Its
   // `committed_sequence` is the salvage's last write, and the members on its `awaited_hosts` may
-  // have earlier writes that the salvage lacks. Succeeds once etcd has stored these fields.
+  // have earlier writes that the salvage lacks. It has a `missing_proof` only if an unread member
+  // may have any write that the salvage lacks. Succeeds once etcd has stored these fields.
   void finish_salvage(const proto::VolumeRecord& record, const CommandLimits& limits,
                       EmptyCallback done);
 
@@ -60,6 +61,17 @@ class VolumeCommands {
     bool requires_importing = false;
     int attempt_count = 0;
     KeyValue salvage{};  // The salvage key, as the attempt of a forced deletion has read it.
+    bool is_salvage_outdated = false;
+  };
+
+  struct AwaitedHost {
+    bool was_up = false;
+    bool had_member = false;
+  };
+  // What only the leader that has recorded a salvage knows.
+  struct SalvageObservation {
+    Instant time;
+    std::map<std::string, AwaitedHost> awaited_hosts;
   };
 
   using MembersCallback = ResultCallback<std::vector<Addition>>;
@@ -74,8 +86,10 @@ class VolumeCommands {
                         StatusReply done);
   void reply_to_creation(const VersionedVolume& volume, StatusReply done);
   void attempt_deletion(VolumeId volume, Deletion deletion, EmptyCallback done);
-  void check_forced_deletion(const proto::VolumeRecord& record, const KeyValue& salvage_entry,
-                             StatusCallback done);
+  bool is_salvage_outdated(const proto::VolumeRecord& salvage,
+                           const proto::VolumeRecord& record) const;
+  // Sets `deletion.is_salvage_outdated`.
+  void check_forced_deletion(Deletion& deletion, StatusCallback done);
   void execute_deletion(const VersionedVolume& volume, Deletion deletion, EmptyCallback done);
   void confirm_deletion(const Deletion& deletion, EmptyCallback done);
 
@@ -86,7 +100,7 @@ class VolumeCommands {
   Reconciler& reconciler_;
   DependentsWriter& dependents_;
   Revision last_deletion_revision_ = 0;  // May be outdated; a creation then learns it and retries.
-  std::map<VolumeId, Instant> salvage_times_;  // Of each volume's last salvage in this term.
+  std::map<VolumeId, SalvageObservation> salvages_;  // Each volume's last one in this term.
   Lifetime lifetime_;
 };
 
