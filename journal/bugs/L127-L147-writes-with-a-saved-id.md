@@ -15,8 +15,11 @@
 That case of `test_old_memory_snapshot_is_refused_after_a_fence` is expected to fail.
 Root can also still write through the socket of a domain that runs, which corrupts that guest with or without a save.
 
-**L156 is open.** A daemon of 0.5.0 that closes the epoch, as a migration's destination or a fence's deputy, stores the plain attachment id. The untried fix is a new field
-of the volume's record, which 0.5.0 would preserve. `test_old_memory_snapshot_is_refused_after_a_takeover_by_the_previous_version` is expected to fail.
+## L156: a daemon of 0.5.0 dropped that id
+
+An independent model tester let a daemon of 0.5.0 close the epoch, as a migration's destination or a fence's deputy. It stored the plain attachment id, and the image was restored.
+The record now also has `upgraded_attachment_id`, which 0.5.0 preserves as an unknown field. A last writer with that plain id is read as unproven.
+`last_vm` would have needed no new field, but a migration replaces it. Test: `test_old_memory_snapshot_is_refused_after_a_takeover_by_the_previous_version`.
 
 ## K31 stays open
 

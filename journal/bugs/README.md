@@ -13,7 +13,6 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [G85](G85-full-thin-store-stops-cleaning.md), rest | A thin store that does not recycle starts on a full file system without a reserved segment | Writes wait until space is freed |
 | [L146](L146-G220-sampled-status-file.md), rest | libvirt cannot create its status file during a whole memory snapshot, and the instance is saved later | `virsh restore` accepts the snapshot's image after later writes |
 | [L147](L127-L147-writes-with-a-saved-id.md), rest | An instance with a memory snapshot of 0.5.0 ends before `remora-activate` has run on its host | The same |
-| [L156](L127-L147-writes-with-a-saved-id.md) | A daemon of 0.5.0 ends the attachment of such an instance, after a migration or a fence | The same |
 | [L87](L87-late-swap-error.md), rest | Nova or Cinder fails just after the pivot of a volume swap | The instance returns to the old volume |
 | [K18](K18-nested-transactions.md), [W210](W210-restore-detection-ends-silently.md) | Any certificate that etcd 3.4.23 accepts | It can change any key. 3.4.45 fixes that, but hides a restore of etcd from the daemons |
 | [L13](L13-connection-keeper.md), rest | The daemon and the keeper both end during a vhost-user migration | The guest can run with stale memory |

@@ -7,7 +7,6 @@ import pytest
 from tests.integration import test_libvirt_hook_instances as instances
 from tests.support.cluster import BUILD_DIRECTORY, CommandError, install_program
 from tests.support.deployment import Deployment, create_deployment, start_cluster
-from tests.support.known_bugs import expect_bug
 from tests.support.previous_release import get_previous_program
 
 volumes, pid_directory, source = instances.volumes, instances.pid_directory, instances.source
@@ -34,6 +33,5 @@ def test_old_memory_snapshot_is_refused_after_a_takeover_by_the_previous_version
     for volume in volumes:
         volume.attach("host1", is_forced=True)
         volume.run("detach")
-    with expect_bug("L156", pytest.fail.Exception):
-        with pytest.raises(CommandError, match="older than volume"):
-            source.run_restore_hook(metadata)
+    with pytest.raises(CommandError, match="older than volume"):
+        source.run_restore_hook(metadata)

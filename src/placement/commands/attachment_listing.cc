@@ -1,5 +1,6 @@
 #include "placement/commands/attachment_listing.h"
 
+#include "metadata/writer_ids.h"
 #include "placement/commands/ownership_table.h"
 #include "placement/planning/planner.h"
 #include "placement/state/continuation.h"
@@ -27,7 +28,7 @@ bool is_never_attached(const proto::VolumeRecord& record) {
 void describe_attachments(Context context, const proto::VolumeRecord& record,
                           ResultCallback<proto::VolumeAttachments> done) {
   const auto result = std::make_shared<proto::VolumeAttachments>();
-  result->set_last_writer_id(record.last_writer_id());
+  result->set_last_writer_id(metadata::get_last_writer_id(record));
   result->set_last_write_sequence(record.last_write_sequence());
   result->set_has_running_takeover(has_running_takeover(record));
   result->set_is_never_attached(is_never_attached(record));

@@ -97,6 +97,7 @@ void EpochCloser::record_vm(const proto::VirtualMachine& vm, const CommandContex
   writer_.submit_command_change(
       command,
       [vm](proto::VolumeRecord& record) {
+        record.set_last_writer_id(metadata::get_last_writer_id(record));
         // A takeover may have recorded the saved instance's last write already.
         if (record.last_writer_id() ==
             metadata::get_writer_id(record.attachment().id(),
@@ -104,6 +105,8 @@ void EpochCloser::record_vm(const proto::VirtualMachine& vm, const CommandContex
           record.set_last_writer_id(
               metadata::get_writer_id(record.attachment().id(), vm.memory_snapshot_id()));
         }
+        if (vm.memory_snapshot_id() == metadata::kUnprovenSaveId)
+          record.set_upgraded_attachment_id(record.attachment().id());
         *record.mutable_attachment()->mutable_vm() = vm;
         if (record.successor().source().id() == record.attachment().id())
           *record.mutable_successor()->mutable_source() = record.attachment();
