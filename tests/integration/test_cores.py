@@ -39,10 +39,10 @@ def list_threads_on_cores(cluster, cores):
 
 
 @contextlib.contextmanager
-def load_core(core):
+def load_core(core, process_count):
     """Linux divides a session's weight among its busy cores, so each process has a session."""
     with contextlib.ExitStack() as stack:
-        for _ in range(8):
+        for _ in range(process_count):
             process = subprocess.Popen(["taskset", "-c", str(core), "sha1sum", "/dev/zero"],
                                        start_new_session=True)
             stack.callback(stack.enter_context(process).kill)
@@ -75,7 +75,7 @@ def test_io_threads_of_a_busy_host_have_real_time_priority_if_it_is_permitted(us
                 guest.check_range(0, MIB)
             return get_policies("io0", "io1")
 
-        with load_core(CORES[0]):
+        with load_core(CORES[0], process_count=8):
             wait_until(read_and_get_io_policies, lambda policies: policies == {io_policy},
                        "the policy")
         assert get_policies("remorad", "bulk", "rocksdb", "log-writer") == {os.SCHED_OTHER}
@@ -151,6 +151,6 @@ def test_status_reports_a_thread_that_shares_its_reserved_core():
             return [condition["message"] for condition in cluster.run("status")["conditions"]
                     if (condition["code"], condition["subject"]) == ("core_wait", "host host0")]
 
-        with load_core(CORES[0]):
+        with load_core(CORES[0], process_count=1):
             (message,) = wait_until(read_and_list_messages, description="`core_wait`")
         assert "io0 waited" in message and f"reserved_cores={CORES[0]}" in message
