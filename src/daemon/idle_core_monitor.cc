@@ -50,7 +50,7 @@ HostLoad IdleCoreMonitor::sample_load(std::string_view statistics,
   };
   const int64_t last_idle_percent = compute_idle_percent(samples_.empty() ? last : samples_.back());
   samples_.push_back(last);
-  if (samples_.size() > (is_confirming_ ? kConfirmationSampleCount : kWindowSampleCount)) {
+  if (samples_.size() > kWindowSampleCount) {
     const Totals first = samples_.front();
     samples_.pop_front();
     const int64_t idle_percent = compute_idle_percent(first);
@@ -68,10 +68,7 @@ HostLoad IdleCoreMonitor::sample_load(std::string_view statistics,
     const bool is_low = is_load_low_ ? idle_percent >= kMaxIdlePercent ||
                                            100 * waiting_time < min_wait_percent * running_time
                                      : idle_percent >= required_idle_percent_;
-    is_confirming_ = is_load_low_ && !is_low && !is_confirming_;
-    if (is_confirming_) {
-      samples_ = {last};
-    } else if (std::exchange(is_load_low_, is_low) != is_low) {
+    if (std::exchange(is_load_low_, is_low) != is_low) {
       // Only the last sample counts, because the window can start before the load.
       required_idle_percent_ = std::clamp<int64_t>(last_idle_percent + kIdleIncreasePercent,
                                                    kMinIdlePercent, kMaxIdlePercent);

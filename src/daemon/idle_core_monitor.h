@@ -16,8 +16,6 @@ class IdleCoreMonitor {
  public:
   // HostLoad::kLow starts and ends by the mean of this many samples.
   static constexpr size_t kWindowSampleCount = 8;
-  // It ends only if this many further samples agree, because a load starts with a burst of waits.
-  static constexpr size_t kConfirmationSampleCount = 4;
   // The I/O threads' long waits, relative to their running time, at which the load is not low. The
   // hypervisor's share of the cores' busy time is added, because no priority shortens those waits.
   static constexpr int kMinWaitPercent = 8;
@@ -51,7 +49,6 @@ class IdleCoreMonitor {
   // The window's samples, and the one before them. A change of `is_load_low_` restarts it.
   std::deque<Totals> samples_;
   bool is_load_low_ = false;
-  bool is_confirming_ = false;  // The window follows a first one with long waits.
   int64_t required_idle_percent_ = kMinIdlePercent;
 };
 
