@@ -43,12 +43,11 @@ So the migration is not the priority's only cost. Helper threads without priorit
 ## `real` with the final code
 
 Every run had steal during the drain. With 0.27 and 1.2 cores the write p99 was 1.14 and 3.0 ms, and at full size with 1.6 cores 4.4. Without steal, the rule of 5% had 0.95.
-So 1 ms is not confirmed for the final rule.
+So 1 ms was not confirmed for the final rule. [Later runs](where-the-time-goes.md#the-final-figures) had 1.01 to 1.07.
 
 ## What stands in the way
 
-- **One host's peak is 234,000 writes/s, against 272,000 to 290,000 in 0.5.0.** The daemons take the priority within two seconds of its start, in three of three runs.
-  In disturbed runs, the highest ratios were those of daemons that had just been idle. Untried: require more running time for a decision, or two windows in a row.
+- **One host's peak:** [see below](#why-the-peak-fell).
 - **Steal causes a backlog without any priority too.** With 5 to 6 stolen cores, `busy` fell 4 and 14 s behind; those runs' means were 0.8 and 1.9 cores. A third run, of the final code
   at a mean of 1.3, fell over 6 s behind. Once the first run's steal had ended, its backlog shrank by only 0.2 s
   each second. That equals the margin of [the delay window's](delay-window.md) guarantee over a database's rate.
@@ -56,3 +55,58 @@ So 1 ms is not confirmed for the final rule.
   I infer that 0.5.0 begins with the prefill's base latency, and needs seconds to forget it. Without the window it is 135,000 instead of 93,000. A latency target of at
   least 0.8 ms gave 107,000, and was not kept: the neighbours' p99 was too noisy to show its cost.
 - A thread that has migrated keeps its cores when its cpuset grows, from reading: Linux does not reveal the requested mask, so `migrate_thread()` restores the effective one.
+
+## Why the peak fell
+
+The commit "daemon: add the variants of the switch and of the delay window that were compared (temporary)" has these variants, and logs each sample.
+Each figure is the mean of two turns of 3 s in a new cluster, on one isolated VM; those in parentheses are from a second VM. The five daemons share the VM.
+
+| Variant | One host's peak, 1,000 writes/s | Daemons with the priority, of 5 | Cores |
+|---|---|---|---|
+| 0.5.0, which always has the priority | 266, 275; 253 with 0.7 cores of steal | | 16 |
+| The defaults | 216, 234; 199 with that steal | 5 | 12 to 17 |
+| The priority forced off | **259, 272** | 0 | 21 |
+| And no real-time helper threads | 253 (280) | 0 | 21 |
+| Forced on | 233, 256 (248) | 5 | 17 |
+| Forced on, without migration | 239 (267) | 5 | 16 |
+| A window omits its worst sample | 228, 263 (240, 223) | 1 or 2 | 15 to 18 |
+| Two windows in a row | **261, 319 (293, 236)** | 0 | 21 |
+
+So the switch is the cause, in three steps:
+
+1. **A load starts with a burst of long waits.** Without any priority, they are up to 31% of the running time in the first 250 ms, and 0 or 1% from the third sample on.
+   The same holds without real-time helpers. I infer that threads that wake together share a core until Linux spreads them.
+2. **A daemon that was idle decides by that sample alone,** and keeps the priority, because it needs more idle cores than the load leaves to return.
+3. **Its threads then delay the other daemons'** by 6 to 12%, so these follow. This step needs several daemons on one machine.
+
+A profile with the defaults and without the priority has no single expensive function. The latter spends its five further cores in `sched_yield()`. Why the priority
+is slower than in 0.5.0 even without migration is not known.
+
+### A confirmation was rejected
+
+Two windows cost `real` 4.1 ms before the drain, in one run, because its load starts just before that phase. So I tried a confirmation of one second:
+"daemon: confirm long waits for a second before taking real-time priority (P38)". Three alternating runs each, with the steal in cores in parentheses:
+
+| | Without it | With it | 0.5.0 |
+|---|---|---|---|
+| `real`: write p99 before the drain, ms | **1.0, 0.69, 0.79** | 2.3, 2.6, 3.8 | 0.82, 0.80, 0.82 |
+| Across the drain | 1.04 (0.16), 1.01 (0.03), 1.07 (0.09) | 1.02 (0.03), 1.47 (0.34), 2.21 (0.74) | 1.16 (0.10), 0.90 (0.01), 0.98 (0.03) |
+| One host's peak, 1,000 writes/s | Not run | **311, 219, 293** | 278, 280, 283 |
+
+It restored the peak in two of three runs. But a database that starts on a busy host has a p99 of 4 ms for a second longer, and only one run could show that the drain
+is not affected. The latency matters more than the peak, so it was reverted. Untried: take the priority at once, and give it up for a sample after a few seconds, as a probe.
+
+### One volume beside neighbours
+
+Two clusters for each variant, with two turns of 3 s each, and no steal:
+
+| Variant | 1,000 writes/s | The neighbours' write p50, ms |
+|---|---|---|
+| 0.5.0 | 84 to 112 | 0.36 to 0.50 |
+| 0.5.0, after a second of small writes that sets its base latency | 79 to 98 | 0.35 to 0.45 |
+| The defaults | 81 to 98 | 0.36 to 0.47 |
+| A latency target of at least 0.8 ms | 98 to 111 | 0.50 to 0.58 |
+| No delay window | 121 to 135 | 0.67 to 0.69 |
+
+With a true base latency, 0.5.0 has the same rate. Its higher figures come from a window that does not yet limit the volume, and each gain in the rate costs the neighbours'
+median. So nothing was changed. Their p99 was 1.8 to 4.4 ms in all variants.

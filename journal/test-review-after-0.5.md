@@ -91,7 +91,7 @@ A model reviewer who had written none of them read each changed test, checker, m
 | `test_rate_is_not_shown_beside_a_silent_owner`, new | Had a narrow race of two 2 s timeouts. The page now hides the rate of an owner that is down. |
 | The simulated operator's `is_boot_recorded()` | **Weaker.** It matches `RestartEvidence`, but excuses a wait that `guarantees.md` rules out: a member "whose daemon only crashed does not count". It has no ceiling. Fix the wait, or list it as open with an expected failure. |
 | `MigrationNeedsADestinationThatReachesTheParent` | Lost its unprepared case with G211's fix. That case is now an expected failure. |
-| `IdleCoreMonitorTest` | Its figures follow P38. **No test shows any longer** that a bulk thread's waits are ignored, because that choice has moved to `VolumeLoops`. |
+| `IdleCoreMonitorTest` | Its figures follow P38. It no longer shows that a bulk thread's waits are ignored; `SharedCoreReactorTest.OnlyAThreadOnASharedCoreReportsItsUsage` now does. |
 | The watch's backoff (K11) | Required: only a member that delivers changes keeps the watch. Its assertion is void after 30 s, and the test now takes 28 s instead of 20. |
 | `test_discards_continue_after_a_burst_of_many_guests` | The test was wrong. At most five writes fit, the other 19 must wait, and every discard is still checked. |
 | `test_largest_reads_on_all_connections_use_bounded_memory` | It omits 64 MiB for each busy thread, and its bound is 64 MiB lower. Unbounded reads would need 2 GiB. |
@@ -107,7 +107,7 @@ Earlier changes that made a test pass (T8):
 
 | Change | Verdict |
 |---|---|
-| `core_wait` beside eight processes instead of one (dd3dce4d) | The promise is 5% of 10 s, which one process did not always cause. That case (K14) has **no test**. |
+| `core_wait` beside eight processes instead of one (dd3dce4d) | The promise is 5% of 10 s, which one process did not always cause. [K14's fix](bugs/K14-silent-core-wait.md) restored the test with one process. |
 | An aborted Nova migration may be "failed" (cb71dbb6) | Slightly weaker: any failure after the abort passes. The checks of the instance and its volumes remain. |
 | Verifications of 30 volumes (72108d9c) | Required, and as strict. `VerificationCancelsTheEarlierOnesOfItsVolume` covers one volume. |
 | Shedding (a2a7d250) | Deleted with its mechanism. |

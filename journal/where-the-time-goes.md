@@ -186,3 +186,47 @@ The first two columns took turns in one cluster each, and omit a turn's first se
 - An interval of 8 ms halves its median at the same p99. It was not run in `real`, where 4 ms let a shared generator fall behind on another machine. The bound of 5% was not run under steal, for which it is meant.
 - One volume's peak was 123 to 155 in every variant, so its loss is unexplained. Beside light neighbours it was 118 to 139 without the delay window, and 78 to 103 in all other variants.
   So that loss comes from the window, whose rules [changed](delay-window.md).
+
+## The final figures
+
+`bench.real` at full size on an isolated 32-core VM, with the final scheduling rules and modelled devices. Three runs each, in turns with 0.5.0 and with
+[a rejected variant](long-waits.md#a-confirmation-was-rejected). From the second turn on, an aborted run of `busy` had probably left up to 83 of the VM's 128 GiB in use.
+
+| Measure | Final | 0.5.0 | Limit, and how it is counted |
+|---|---|---|---|
+| Steal across the drain, cores | 0.16, 0.03, 0.09 | 0.10, 0.01, 0.03 | |
+| Write p50 across the drain, ms | 0.52, 0.51, 0.53 | 0.50, 0.47, 0.49 | |
+| Write p99 before, ms | 1.0, 0.69, 0.79 | 0.82, 0.80, 0.82 | |
+| **Write p99 across the drain, ms** | **1.04, 1.01, 1.07** | 1.16, 0.90, 0.98 | 0.18 to 0.26: the floor probe of the same runs |
+| Write p99 after, ms | 0.66, 0.67, 0.80 | 0.80, 0.74, 0.74 | |
+| The database's pause, ms | 3.8, 3.9, 3.2 | 3.5, 3.0, 3.3 | |
+| **Its data is local after, s** | **8.0, 8.7, 8.1** | 38, 36, 33 | 1.1: 3 GiB over the link's 2,800 MiB/s |
+| All volumes are, s | 8.2, 8.8, 8.3 | 38, 37, 33 | |
+| The copy, MiB/s | 368, 339, 366 | 70, 73, 82 | 2,800 |
+| A write in the destination's store; in a member's, mean, ms | 0.20 to 0.22; 0.14 to 0.15 | 0.13 to 0.15; 0.12 to 0.13 | 0.02: the device's synced write |
+| CPU per write, three hosts, µs | 206, 207, 207 | 214, 213, 213 | 27 |
+
+The drain takes 7 to 8 times its limit, and has no tail: the last volume is local 0.2 s after the database. The threads' times across the drain were
+recorded only for the rejected variant, which differs in when it takes the priority. In cores:
+
+| Host | I/O threads compute or poll | They wait for a core | Other threads compute | They wait for a core |
+|---|---|---|---|---|
+| Source | 0.90 to 0.94 | 0.01 | 0.49 to 0.68 | 0.26 to 0.40 |
+| A member | 1.0 | 0.02 | 0.32 to 0.46 | 0.23 to 0.29 |
+| Destination: the volume's thread and the store's | 1.9 to 2.1 | 0.01 to 0.03 | 0.79 to 0.88 | 0.56 to 0.62 |
+
+So writes wait for I/O threads that are busy, not for a core or a device.
+
+### What stands in the way of each target
+
+| Target | Result | What stands in the way, and the measurement |
+|---|---|---|
+| `real`: write p99 under 1 ms in every run | **Missed:** 1.01 to 1.07 | The copy. The p99 is 0.66 to 0.80 after it, and a write stays 0.2 ms in the destination's store, ten times the device's time. 0.3 cores of steal gave 1.5, and 0.7 gave 2.2, in the rejected variant. |
+| The same with a shared generator | **Missed:** 6.2 to 6.5 | The guest's own thread waits for a core: it sends 1% of its requests over 2.4 ms late. |
+| The copy at 1,400 MiB/s | **Missed:** 339 to 368 | The same store thread serves the guest and the copy, and [the controller](copy-control-by-cause.md) trades the rate against the p99, which has no margin left. [copy-path.md](copy-path.md) has the limits at a fixed rate. |
+| `busy`: 2.4 ms across the drain, then under 1 | **Missed:** 6.2 and 9.0, then 1.5 | Not traced. It was 5.5 and 9.0 before those drains, so the copy is not the cause. A core of steal causes [a backlog of seconds](long-waits.md#what-stands-in-the-way). |
+| `busy`: local after 19 s | About met: 19 and 20 | |
+| Separate machines: twice the limit, at 1.5 times the guests' p99 | **Missed:** 2.5 times, at 1.5 | [That p99](#21-machines-1): slices waited for the throttle in 70% of the samples. With 600 hosts, the leader's 100 to 410 member changes a second. |
+| No pause over 50 ms at a 3 ms round trip; the copy under jitter | Not measured again | See [migration-pause.md](migration-pause.md) and [copy-control-by-cause.md](copy-control-by-cause.md). |
+| 60 µs of CPU per write | **Missed:** 207 | Polling counts: the three stores' threads and the volume's each run for most of a core. At a host's peak a write costs 63 to 74 µs. See [write-path.md](write-path.md). |
+| Peak rates do not fall | **Missed** for one host's writes | [A burst of waits at the load's start](long-waits.md#why-the-peak-fell) gives the daemons the priority. Without it they have 0.5.0's rate. |
