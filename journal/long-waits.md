@@ -76,7 +76,8 @@ So the switch is the cause, in three steps:
 
 1. **A load starts with a burst of long waits.** Without any priority, they are up to 31% of the running time in the first 250 ms, and 0 or 1% from the third sample on.
    The same holds without real-time helpers. I infer that threads that wake together share a core until Linux spreads them.
-2. **A daemon that was idle decides by that sample alone,** and keeps the priority, because it needs more idle cores than the load leaves to return.
+2. **A daemon that was idle decides by the first few samples,** and keeps the priority, because the load leaves too few idle cores for a return. This step is from reading:
+   four daemons already had the priority when the logged writes began, after the prefill and the reads.
 3. **Its threads then delay the other daemons'** by 6 to 12%, so these follow. This step needs several daemons on one machine.
 
 A profile with the defaults and without the priority has no single expensive function. The latter spends its five further cores in `sched_yield()`. Why the priority

@@ -72,10 +72,10 @@ TEST_F(IdleCoreMonitorTest, IgnoresShortBurstsOfLoad) {
   }
 }
 
-// P38, expected to fail: a window that follows idle ones contains only the load's first sample.
+// P38, expected to fail: after an idle period, a load's first three samples decide.
 TEST_F(IdleCoreMonitorTest, IgnoresTheWaitsAtTheStartOfALoad) {
   ASSERT_EQ(add_samples(95, 0ms, 0ms), kLow);
-  add_samples(20, 500ms, 100ms, 1);
+  add_samples(20, 500ms, 150ms, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(add_samples(20, 500ms, 0ms), kLow) << "P38", "P38");
 }
 
