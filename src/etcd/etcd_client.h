@@ -62,9 +62,6 @@ class EtcdClient {
                        timeout);
   }
 
-  // Of a unary call that starts now. It excludes kConnectTimeout.
-  Duration get_call_timeout() const { return call_timeout_.get_timeout(reactor_.get_time()); }
-
   // Ends the call early, if it is still pending. Its callbacks still run.
   void cancel_call(CallId id);
   // A member whose disk hangs answers keepalives and keeps its streams open, but applies no change.
@@ -94,6 +91,7 @@ class EtcdClient {
     bool has_sent_headers = false;
   };
 
+  Duration get_call_timeout() const { return call_timeout_.get_timeout(reactor_.get_time()); }
   CallId submit_call(std::unique_ptr<GrpcCall> call, Duration timeout,
                      std::optional<size_t> required_endpoint_index = {});
   void request_version(size_t endpoint_index);

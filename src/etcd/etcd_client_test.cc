@@ -72,6 +72,7 @@ TEST(EtcdVersionTest, CallsFailWithTheRefusedVersion) {
 class SlowEtcd final : public etcdserverpb::KV::Service {
  public:
   std::atomic<Duration> latency{};
+  std::atomic<int> transaction_count = 0;
 
  private:
   grpc::Status Range(grpc::ServerContext* /*context*/,
@@ -82,6 +83,7 @@ class SlowEtcd final : public etcdserverpb::KV::Service {
   }
   grpc::Status Txn(grpc::ServerContext* /*context*/, const etcdserverpb::TxnRequest* /*request*/,
                    etcdserverpb::TxnResponse* /*response*/) override {
+    ++transaction_count;
     std::this_thread::sleep_for(latency.load());
     return grpc::Status::OK;
   }
@@ -161,6 +163,19 @@ class RestoreCheckTest : public testing::Test {
 TEST_F(RestoreCheckTest, WritePassesACheckThatExceedsTheMinimumTimeout) {
   keys_service.latency = EtcdClient::kConnectTimeout + CallTimeout::kMinTimeout + 100ms;
   EXPECT_TRUE(pass_write_check());
+}
+
+TEST_F(RestoreCheckTest, WriteRepeatsACheckAfterAPauseBelowTheCallTimeout) {
+  keys_service.latency = 2s;  // Raises the timeout to 8 s.
+  ASSERT_TRUE(pass_write_check());
+  keys_service.latency = 0s;
+  run_for(*reactor, 300ms);  // The check expires.
+  keys_service.transaction_count = 0;
+  bool is_finished = false;
+  detector.check_write([&](const absl::Status& /*status*/) { is_finished = true; });
+  std::this_thread::sleep_for(EtcdClient::kConnectTimeout + CallTimeout::kMinTimeout + 500ms);
+  ASSERT_TRUE(run_until(*reactor, [&] { return is_finished; }));
+  EXPECT_GE(keys_service.transaction_count, 2);
 }
 
 TEST_F(RestoreCheckTest, WarnsOnceIfEtcdDeniesTheStatusCall) {

@@ -15,6 +15,9 @@ namespace api = etcdserverpb;
 
 // Stopping etcd, restoring it and electing a leader takes longer.
 constexpr Duration kCheckValidity = 250ms;
+// After a longer pause of this process, the result of a pending check is outdated.
+constexpr Duration kMaxPause = EtcdClient::kConnectTimeout + EtcdClient::kCallTimeout;
+constexpr Duration kPauseProbeInterval = 1s;
 
 struct CheckedKeys {
   KeyValue baseline{.key = metadata::kRaftIndexKey};
@@ -78,8 +81,6 @@ bool is_log_shorter(const CheckedKeys& keys, const api::StatusResponse& status) 
 
 struct RestoreDetector::Check {
   Instant start_time;
-  // Only a pause of this process makes the check end later, and its result is then outdated.
-  Instant deadline;
   int pending_call_count = 2;
   absl::StatusOr<api::TxnResponse> keys;
   absl::StatusOr<api::StatusResponse> status;
@@ -99,7 +100,7 @@ void RestoreDetector::start_check_if_due() {
   pending_expiry_time_ = is_etcd_slow_ ? Instant::max() : now + kCheckValidity;
   const auto check = std::make_shared<Check>();
   check->start_time = now;
-  check->deadline = now + EtcdClient::kConnectTimeout + client_.get_call_timeout();
+  detect_pause(now);
   client_.call(&api::KV::Stub::PrepareAsyncTxn, make_keys_request(),
                lifetime_.guard([this, check](const absl::StatusOr<api::TxnResponse>& keys) {
                  check->keys = keys;
@@ -110,6 +111,14 @@ void RestoreDetector::start_check_if_due() {
                  check->status = status;
                  if (--check->pending_call_count == 0) evaluate_check(*check);
                }));
+}
+
+// Repeats itself while the last check can be pending.
+void RestoreDetector::detect_pause(Instant now) {
+  if (now > pause_probe_time_ + kMaxPause) pause_end_time_ = now;
+  pause_probe_time_ = now;
+  if (now < pending_start_time_ + kMaxPause + CallTimeout::kMaxTimeout)
+    pause_timer_.start(kPauseProbeInterval, [this] { detect_pause(loop_.get_time()); });
 }
 
 void RestoreDetector::check_write(StatusCallback done) {
@@ -183,7 +192,8 @@ void RestoreDetector::finish_check(const Check& check, const absl::StatusOr<bool
     callbacks.push_back(std::move(waiters_.front().done));
     waiters_.pop_front();
   }
-  if (!result.ok() || loop_.get_time() <= check.deadline) {
+  detect_pause(loop_.get_time());
+  if (!result.ok() || start_time >= pause_end_time_) {
     if (result.ok()) write_expiry_time_ = loop_.get_time() + kCheckValidity;
     for (StatusCallback& done : std::exchange(write_waiters_, {})) {
       callbacks.emplace_back(

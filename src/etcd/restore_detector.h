@@ -36,6 +36,7 @@ class RestoreDetector {
   };
 
   void start_check_if_due();
+  void detect_pause(Instant now);
   void evaluate_check(const Check& check);
   void swap_value(const KeyValue& expected, const std::string& value, StatusCallback done);
   void finish_check(const Check& check, const absl::StatusOr<bool>& result);
@@ -49,6 +50,9 @@ class RestoreDetector {
   Instant write_expiry_time_ = Instant::min();    // Counts from the end of the last check.
   bool is_etcd_slow_ = false;                     // The last check had expired when it ended.
   bool has_logged_denial_ = false;
+  Instant pause_probe_time_ = Instant::min();
+  Instant pause_end_time_ = Instant::min();
+  Timer pause_timer_{loop_};
   std::deque<Waiter> waiters_;
   std::vector<StatusCallback> write_waiters_;
   Lifetime lifetime_;
