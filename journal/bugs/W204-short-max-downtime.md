@@ -6,3 +6,8 @@
 - **Fix:** a grant's value applies as it is. The default is the longer of one hour and the delay, chosen at the request.
 - **Cost:** a grant that 0.5.0 has recorded with its default allows one hour, as documented, also if the delay is longer.
 - **Test:** `MaxDowntimeAppliesBelowTheReplacementDelayButItsDefaultDoesNot`.
+
+## G243: `--end` then suspended the queued repairs
+
+An independent model tester ended the maintenance after its downtime had expired, and 6 of 12 volumes stayed degraded. Each poll recomputed the absence, now with the replacement delay.
+A host or store now stays absent until it returns or gets a grant (`EndAfterTheMaxDowntimeSuspendsNoRepair`).

@@ -210,6 +210,25 @@ TEST_F(MaintenanceTest, MaxDowntimeAppliesBelowTheReplacementDelayButItsDefaultD
   EXPECT_THAT(list_hosts("db"), Not(Contains("host1")));
 }
 
+TEST_F(MaintenanceTest, EndAfterTheMaxDowntimeSuspendsNoRepair) {
+  replacement_delay = 2h;
+  start_instance("placement0");
+  scheduler.run_for(15s);
+  start_cluster();
+  proto::StartMaintenanceRequest request = make_request("host1");
+  request.set_max_downtime_seconds(10);
+  ASSERT_EQ(describe_reply(call(rpc::kStartMaintenance, request)), "granted");
+  stop_host("host1");
+  for (const char* host : {"host3", "host4"}) stop_host(host);  // The repair has no target.
+  scheduler.run_for(30s);
+  ASSERT_TRUE(call_on_host(rpc::kEndMaintenance, "host1").ok());
+  scheduler.run_for(30s);
+  ASSERT_THAT(list_hosts("db"), Contains("host1"));
+  add_hosts(3);
+  scheduler.run_for(60s);
+  EXPECT_THAT(list_hosts("db"), Not(Contains("host1")));
+}
+
 TEST_F(MaintenanceTest, RepeatedCallsUndoNoLaterCommand) {
   start_cluster();
   proto::StartMaintenanceRequest request = make_request("host1");

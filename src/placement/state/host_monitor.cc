@@ -347,8 +347,10 @@ void HostMonitor::apply_poll_result(const std::string& name, Instant send_time, 
     view.is_up = is_up;
     view.is_incompatible = has_reason(status, rpc::kVersionMismatch);
     view.is_awaiting_poll = false;
-    view.is_absent =
-        !is_up && view.is_overdue(*host.down_since, loop_.get_time(), replacement_delay_);
+    // A host that is registered again is still absent from its removal.
+    const bool was_overdue = view.is_absent && host.down_since < loop_.get_time();
+    view.is_absent = !is_up && view.is_overdue(was_overdue, *host.down_since, loop_.get_time(),
+                                               replacement_delay_);
     if (!is_up) return;
     view.apply_report(parsed_report_, send_time, replacement_delay_);
     fill_rates_.record_report(view, table_.get_copy_limits().is_paused());

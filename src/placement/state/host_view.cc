@@ -149,8 +149,8 @@ void HostView::apply_report(const proto::HostReport& report, Instant time,
     store.missing_since = reported.is_missing() || store.is_unresponsive
                               ? std::optional(store.missing_since.value_or(time))
                               : std::nullopt;
-    store.is_absent =
-        store.missing_since && is_overdue(*store.missing_since, time, replacement_delay);
+    store.is_absent = store.missing_since &&
+                      is_overdue(store.is_absent, *store.missing_since, time, replacement_delay);
     store.hot_since = get_request_rate(store) > kHotRequestRate
                           ? std::optional(store.hot_since.value_or(time))
                           : std::nullopt;

@@ -141,7 +141,9 @@ struct HostView {
   // `report` must match, and be complete or based on the last one. `time` is when it was requested.
   void apply_report(const proto::HostReport& report, Instant time, Duration replacement_delay);
   // True if the host, or a store of it, that has been away since `since` must be replaced.
-  bool is_overdue(Instant since, Instant now, Duration replacement_delay) const {
+  // Only a grant withdraws that, so the end of a maintenance suspends no repair.
+  bool is_overdue(bool was_overdue, Instant since, Instant now, Duration replacement_delay) const {
+    if (was_overdue && !has_grant()) return true;
     return now - std::max(since, maintenance_end_time) >=
            (max_downtime > 0s ? max_downtime : replacement_delay);
   }
