@@ -64,6 +64,11 @@ TEST_F(IdleCoreMonitorTest, FollowsTheWaitUpAndTheIdleShareDown) {
   }
 }
 
+TEST_F(IdleCoreMonitorTest, ReturnsToTheLowLoadWithinTwoWindows) {
+  ASSERT_EQ(add_samples(5, 500ms, 0ms), kSaturated);
+  EXPECT_EQ(add_samples(45, 500ms, 0ms, 2 * IdleCoreMonitor::kWindowSampleCount), kLow);
+}
+
 TEST_F(IdleCoreMonitorTest, IgnoresShortBurstsOfLoad) {
   ASSERT_EQ(add_samples(60, 500ms, 0ms), kLow);
   for (int burst_index = 0; burst_index < 3; ++burst_index) {

@@ -47,6 +47,13 @@ TEST(WitnessesTest, ProofLacksFewerPossibleWitnessesThanAQuorum) {
   }
 }
 
+TEST(WitnessesTest, ProofOfAShrinkingRecordNeedsThreeOfFourWitnesses) {
+  proto::VolumeRecord record = make_record("A B C D");
+  record.set_is_shrinking(true);
+  EXPECT_FALSE(is_proven_by(record, "AB"));
+  EXPECT_TRUE(is_proven_by(record, "ABD"));
+}
+
 TEST(WitnessesTest, RecordOfAnEarlierReleaseNeedsAllMembersUntilItsFirstSwap) {
   proto::VolumeRecord previous = make_record("A B C Dx");
   previous.clear_witness_quorum();
