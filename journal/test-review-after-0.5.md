@@ -115,18 +115,20 @@ Earlier changes that made a test pass (T8):
 
 ## The last changes
 
-An independent model reviewer read each changed test, simulator, model and mutation file from 27633fc2 on, and again each changed or deleted line of those since 34b04c42.
+An independent model reviewer read each changed test, simulator, model and mutation file from 27633fc2 to a2e0beb9, and again each changed or deleted line of those since 34b04c42.
 That second reading confirms the verdicts above. None of the reviewed changes was run.
 
 | Test | Verdict |
 |---|---|
-| `IdleCoreMonitorTest` | **Slightly weaker.** Each row has 24 samples instead of 16. A new test bounds the end of a low load at 12, but its start is now bounded only at 24. |
+| Mutation `shrinking_record_needs_three` | **Narrower.** A unit test detects it instead of a scenario, so nothing shows its effect on a recovery. Presumably the scenario saw it only while the witness checker called the product's rule. That scenario remains. |
+| `IdleCoreMonitorTest` | Was slightly weaker, with 24 samples for each row instead of 16. Restored. With the revert of P38's confirmation, one of its two new tests is deleted and the other is an expected failure. |
+| `test_cores.py`, `test_upgrade_memory_snapshot.py`, `SalvageProtectsWritesInALaterEpoch` | Stricter: one process again (K14), a plain test (L156), and three kept copies instead of one. The last one's case with members that answer has a test of its own. |
 | `test_status_names_a_volume_whose_request_does_not_complete` (27633fc2) | As strict. Only its set-up changed: it corrupts the spares' block instead of waiting for their reports of no data. If a spare serves the read, the test fails. |
 | The simulated operator, and `model/restart.pml` | Stricter. G219's exemption is deleted, and a crash during a start excuses a wait only before the host has first served. The model crashes at each step of a boot, and keeps its assertion. |
 | `ProvesNothingAboutASecondOpening` | Required by G219: a proof now ends when the store serves. A new mutation covers that call. |
 | `test_libvirt_instances.py` | Stricter: L146's stall is a plain test, and two waits are gone. An independent model tester had found two tests weaker, for the release's record and the renewed id. Both are restored. |
 | `libvirt_host.sh` | It also restarts libvirtd after SIGKILL, which one test sends. Any other crash still ends the host. |
-| `NetworkTest`, `test_absent_members.py`, three edited mutations | As strict. They follow a more specific error, a second file of shared memory, and renamed variables. |
+| `NetworkTest`, `test_absent_members.py`, four edited mutations | As strict. They follow a more specific error, a second file of shared memory, and renamed variables. |
 | `tests/mutations/run.py` | It now also selects tests with parameters. |
 | Fixtures of the clone, deletion, verification, grant, salvage, map reserve and Cinder tests; `rsync` in `packages.txt`; TSan's list | The same assertions, or more. |
 
