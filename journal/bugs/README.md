@@ -24,7 +24,6 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [G229](G229-resume-before-the-reconnection.md) | The daemon and keeper end while a vhost-user guest is paused, and it resumes before QEMU 7.2 has reconnected | Its disk waits until another suspend and resume |
 | [G234](G234-hot-plugged-disk-never-reconnects.md) | The daemon and keeper end under a vhost-user disk that libvirt 9.0 has hot-plugged | Its requests wait until the domain migrates or restarts |
 | [G235](G235-hot-plug-after-libvirtd-restart.md), rest | libvirtd 9.0 restarts under a domain without a NUMA cell | It accepts no further vhost-user disk until then |
-| [G237](G237-merged-read-of-damaged-copies.md), rest | Only spares hold a write, and every full copy is damaged within the range of a query of extents | That query waits until a store has space |
 | [G239](G239-writes-starve-on-a-slow-etcd.md), rest | etcd's latency is about 5 s | Commands fail after 10 to 51 s, mostly without naming etcd |
 | [G103](G102-G103-rollback-or-flatten-without-space.md), rest | A guest grows during a flatten in an overcommitted cluster | The flatten fills the stores, and cannot be cancelled |
 | [G155](G154-G155-loss-of-one-of-two-zones.md), rest | The owner of a `spread` volume fails within 2 s of the other zone | The volume waits |

@@ -82,9 +82,7 @@ TEST_P(LastCopyTest, MergedReadCombinesCopiesThatAreDamagedInDifferentBlocks) {
   for (uint64_t begin = 0; begin < sectors.end; begin += kSectorsPerBlock)
     ASSERT_TRUE(complete_request(RequestKind::kRead, {begin, begin + kSectorsPerBlock}));
   ASSERT_TRUE(complete_request(RequestKind::kRead, sectors));
-  // Known issue G237: a query of extents is not split.
-  const bool has_extents = complete_request(RequestKind::kGetExtents, sectors);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_extents) << "G237", "G237");
+  ASSERT_TRUE(complete_request(RequestKind::kGetExtents, sectors));
 
   for (const auto& host : cluster->hosts) host->get_device().set_full(false);
   EXPECT_TRUE(cluster->run_until([&] { return guest.is_idle(); }, 60s));

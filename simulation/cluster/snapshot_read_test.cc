@@ -159,6 +159,22 @@ TEST_P(SnapshotReadTest, MergedReadOfCopiesThatAreDamagedInDifferentBlocksIsSpli
   EXPECT_EQ(read_blocks(kBlocks), IoError::kDamaged);  // The caller repeats it block by block.
   for (BlockIndex block = kBlocks.begin; block < kBlocks.end; ++block)
     EXPECT_EQ(read_blocks({block, block + 1}), IoError::kNone);
+
+  for (BlockIndex block = kBlocks.begin; block < kBlocks.end;) {
+    ++pending_count;
+    reader->list_blocks({block, kBlocks.end}, Sequence(),
+                        [&](IoError error, const BlockListing& listing, Bytes) {
+                          --pending_count;
+                          EXPECT_EQ(error, IoError::kNone);
+                          for (const BlockRun& run : listing.runs) {
+                            EXPECT_FALSE(run.is_zero);
+                            listed_blocks.add(run.first_block, run.first_block + run.block_count);
+                          }
+                          block = listing.end_block;
+                        });
+    ASSERT_TRUE(wait_for_reads(3s));
+  }
+  EXPECT_EQ(listed_blocks, BlockSet(kBlocks.begin, kBlocks.end));
 }
 
 TEST_P(SnapshotReadTest, ReadWaitsWhileNoReachableMemberHasAWrite) {

@@ -28,11 +28,20 @@ void SliceMerger::request_slice(rpc::Channel& channel, const proto::ReplicaAddre
   if (now < next_time) return;
   next_time = Instant::max();
   *request_.mutable_source() = source;
-  auto handle_reply = [this, &next_time, now](const absl::StatusOr<proto::FillResponse>& slice,
-                                              Bytes data) {
+  auto handle_reply = [this, &channel, source, &next_time, now, end_block = request_.end_block()](
+                          const absl::StatusOr<proto::FillResponse>& slice, Bytes data) {
     next_time = now + kRequestInterval;
-    has_damaged_slice_ |= absl::IsDataLoss(slice.status());
-    if (slice.ok() && merge_slice(*slice, data).ok()) on_slice_();
+    const bool is_damaged = absl::IsDataLoss(slice.status());
+    has_damaged_slice_ |= is_damaged;
+    // Any prefix answers a request with omit_data. Every member may be damaged in another block.
+    const uint64_t half_count = (end_block - request_.first_block()) / 2;
+    if (is_damaged && request_.omit_data() && half_count != 0) {
+      request_.set_end_block(std::min(request_.end_block(), request_.first_block() + half_count));
+      next_time = now;
+      return request_slice(channel, source);
+    }
+    if (slice.ok() && slice->end_block() <= end_block && merge_slice(*slice, data).ok())
+      on_slice_();
   };
   channel.call_with_data(rpc::kFill, request_, rpc::kNoTimeout, lifetime_.guard(handle_reply));
 }
@@ -62,8 +71,7 @@ absl::StatusOr<std::vector<SliceMerger::Part>> SliceMerger::decode_parts(
 }
 
 absl::Status SliceMerger::merge_slice(const proto::FillResponse& slice, Bytes data) {
-  if (slice.end_block() <= request_.first_block() || slice.end_block() > request_.end_block() ||
-      slice.has_damaged_block()) {
+  if (slice.end_block() <= request_.first_block() || slice.has_damaged_block()) {
     return absl::InvalidArgumentError("the slice is not a prefix of the requested blocks");
   }
   REMORA_ASSIGN_OR_RETURN(const auto coverage, decode_intervals<Sequence>(slice.coverage()));
