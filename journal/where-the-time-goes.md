@@ -217,15 +217,30 @@ recorded only for the rejected variant, which differs in when it takes the prior
 
 So writes wait for I/O threads that are busy, not for a core or a device.
 
+Another VM then ran the final code alone, so these figures did not alternate with 0.5.0's:
+
+| Measure | Final | 0.5.0, on the first VM |
+|---|---|---|
+| `real --shared-generator --scale 0.35`: write p99 before; across the drain, ms | 4.2, 4.1, 3.8; **7.2, 5.8, 4.7** | |
+| Its steal, cores | 0.05, 0.17, 0.05 | |
+| One host's peak, without steal: 1,000 writes/s | **223, 226, 225** | 278, 280, 283 |
+| 1,000 reads/s | 539, 545, 516 | 605, 633, 633 |
+| One volume's 1,000 writes/s; beside neighbours | 151, 133, 135; 95, 95, 94 | 155, 156, 168; 106, 143, 119 |
+| `busy`, one run with a mean steal of 0.45 cores: write p99 before; across the drain; after, ms | 11; **17**; 12 | |
+| Its longest pause, ms; until all are local, s | **65**; 39 | |
+
+`busy` needs about three minutes. My timeouts had been shorter, so it has no three runs. Its undisturbed figures below are [earlier ones](long-waits.md#the-switch) with the same rule.
+The cause of that pause was not traced. Reads were equal to 0.5.0's when they last alternated.
+
 ### What stands in the way of each target
 
 | Target | Result | What stands in the way, and the measurement |
 |---|---|---|
 | `real`: write p99 under 1 ms in every run | **Missed:** 1.01 to 1.07 | The copy. The p99 is 0.66 to 0.80 after it, and a write stays 0.2 ms in the destination's store, ten times the device's time. 0.3 cores of steal gave 1.5, and 0.7 gave 2.2, in the rejected variant. |
-| The same with a shared generator | **Missed:** 6.2 to 6.5 | The guest's own thread waits for a core: it sends 1% of its requests over 2.4 ms late. |
+| The same with a shared generator | **Missed:** 4.7 to 7.2 | The guest's own thread waits for a core: it sends 1% of its requests over 2.2 ms late. |
 | The copy at 1,400 MiB/s | **Missed:** 339 to 368 | The same store thread serves the guest and the copy, and [the controller](copy-control-by-cause.md) trades the rate against the p99, which has no margin left. [copy-path.md](copy-path.md) has the limits at a fixed rate. |
-| `busy`: 2.4 ms across the drain, then under 1 | **Missed:** 6.2 and 9.0, then 1.5 | Not traced. It was 5.5 and 9.0 before those drains, so the copy is not the cause. A core of steal causes [a backlog of seconds](long-waits.md#what-stands-in-the-way). |
-| `busy`: local after 19 s | About met: 19 and 20 | |
+| `busy`: 2.4 ms across the drain, then under 1 | **Missed:** 6.2 and 9.0, then 1.5; disturbed, 17, then 12 | Not traced. It was 5.5 and 9.0 before those drains, so the copy is not the cause. A core of steal causes [a backlog of seconds](long-waits.md#what-stands-in-the-way). |
+| `busy`: local after 19 s | About met without steal: 19 and 20 | A run with 0.45 cores of steal took 39 s. |
 | Separate machines: twice the limit, at 1.5 times the guests' p99 | **Missed:** 2.5 times, at 1.5 | [That p99](#21-machines-1): slices waited for the throttle in 70% of the samples. With 600 hosts, the leader's 100 to 410 member changes a second. |
 | No pause over 50 ms at a 3 ms round trip; the copy under jitter | Not measured again | See [migration-pause.md](migration-pause.md) and [copy-control-by-cause.md](copy-control-by-cause.md). |
 | 60 µs of CPU per write | **Missed:** 207 | Polling counts: the three stores' threads and the volume's each run for most of a core. At a host's peak a write costs 63 to 74 µs. See [write-path.md](write-path.md). |
