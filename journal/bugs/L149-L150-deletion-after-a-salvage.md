@@ -45,7 +45,7 @@ An independent model tester found both in the fixes above.
 **Fix.** An incomplete salvage describes one state of the volume. It is *outdated* once a later epoch has opened. With awaited hosts it also is once one of them has returned or lost
 its member, because the owner of an open epoch then copies writes too, and under a new leader, which has not observed them. An outdated salvage has the end 0, and the existing rules do the
 rest: an answering member with any write refuses the deletion, and a silent one keeps its replica. Otherwise releases do not count for silent hosts either, unless a removal or a recovery may have abandoned them.
-The salvage's key has a `missing_proof`, possibly empty, exactly if an unread member may have a write that it lacks.
+The salvage's key has a `missing_proof`, possibly empty, if an unread member may have a write that it lacks, or if the volume is attached.
 
 | Option | Verdict |
 |---|---|
@@ -62,3 +62,8 @@ A removed host, or any silent host after a recovery, may still report a release 
 **Tests.** `LaterEpochOutdatesAnIncompleteSalvage`, `TemporaryReturnOfAnAwaitedHostOutdatesASalvage` and `ChangeOfLeaderOutdatesASalvageWithAwaitedHosts` each have a mutation, and repeat the
 salvage to delete the volume. W209: `SilentMemberObeysTheDeletionAfterACompleteSalvageAndARelease`. `SalvageProtectsWritesInALaterEpoch` now stops the members before the deletion,
 which they would refuse, and requires all three copies to remain instead of one.
+
+## L157: a takeover reused the salvage's last sequences
+
+An independent model tester salvaged an owner's unacknowledged writes. A takeover dropped them, the next guest's write got a sequence below the salvage's end, and the deletion destroyed it.
+A later epoch now also outdates the complete salvage of an attached volume (`test_takeover_outdates_the_complete_salvage_of_an_attached_volume`). The cost is a second salvage after a repair.

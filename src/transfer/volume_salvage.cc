@@ -190,11 +190,12 @@ class Salvage {
   }
 
   // Returns the request of kFinishSalvage. A missing member may have the blocks that are outdated
-  // or unreadable in the volume's own layer, or later writes.
+  // or unreadable in the volume's own layer, or later writes. So may any member once a takeover has
+  // dropped the unacknowledged writes of an open epoch, and reused their sequences.
   proto::VolumeRecord make_salvaged_record(proto::VolumeRecord record) const {
     record.set_committed_sequence(survey_.end.value());
     record.clear_missing_proof();
-    if (survey_.may_lack_later_writes) record.mutable_missing_proof();
+    if (survey_.may_lack_later_writes || record.has_attachment()) record.mutable_missing_proof();
     if (survey_.outdated_chunks.empty() && merger_.get_unreadable_blocks().empty()) return record;
     for (const auto& [member, cause] : survey_.missing_members)
       record.mutable_missing_proof()->add_awaited_hosts(member.host());

@@ -252,3 +252,30 @@ def test_salvage_to_a_volume_is_refused_only_if_its_data_does_not_fit(cluster):
     with pytest.raises(CommandError, match="141 MiB of allocated data"):
         guest.volume.run("salvage", "--to new --host host1")
     assert [entry["name"] for entry in cluster.run("volume list")["volumes"]] == ["db"]
+
+
+@pytest.mark.cluster(nodes=3)
+def test_takeover_outdates_the_complete_salvage_of_an_attached_volume(cluster, tmp_path):
+    """A takeover may drop the salvage's last writes, and give their sequences to others."""
+    guest = create_filled_guest(cluster, MIB)
+    kill_hosts(cluster, "host0", "host1")
+    assert guest.volume.run("salvage", f"--output {tmp_path}/db.raw")["is_complete"]
+    cluster.restart("host0", "host1")
+    guest.connect(guest.volume.attach("host0"))
+    guest.check_content()
+    guest.volume.wait_until_converged()
+    guest.volume.run("detach")
+    with pytest.raises(CommandError, match="repeat the salvage"):
+        guest.volume.run("delete", "--force")
+
+    def salvage_and_delete():
+        """A repair may follow the detach, and fails or outdates the salvage."""
+        (tmp_path / "db.raw").unlink(missing_ok=True)
+        try:
+            guest.volume.run("salvage", f"--output {tmp_path}/db.raw")
+            guest.volume.run("delete", "--force")
+        except CommandError as error:
+            return str(error)
+        return ""
+
+    wait_until(salvage_and_delete, lambda error: not error, "the deletion")
