@@ -54,7 +54,22 @@ These have no report of their own:
 | One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
 | K26: thin stores on one disk drain under a database's load | It takes minutes. |
 | K31: the hook's background process is killed | Writes wait in a migration, and the next save has no proof. |
+| Four databases drain while the hypervisor steals half a core | One run had a pause of 65 ms, which was not traced. |
 | A cluster with 1,048,576 snapshots is drained | 3,778 of 8,192 volumes had moved after 420 s, and etcd used 15 GiB of memory. |
+
+### What was tried
+
+Every bug of the reports below is fixed, except for what the tables above list.
+
+| Outcome | Open bugs, or their rests |
+|---|---|
+| A fix was tried, and failed or cost more than it gained | P38, P19, P1, P27, G234 |
+| remora cannot fix it; the report says why | L147, K18, W210, G52, G235 |
+| Examined, but no fix was built | L80, L146, N47, K10, K31, G2, G8, G16, G24, G62, G85, G86, G155, G156, G207, G212, G229, P32, P37 |
+| No time after the main fix, or at all | L13, L87, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last two rows above, and K24 and K25 at full size |
+| Never reproduced | The stall of the OpenStack demo |
+
+Each has an expected-failure test, except for G239, W210, P16, P19, K24 to K26, the rows without an id, and the second triggers of L80, G161 and G189.
 
 ## All reports
 
@@ -280,10 +295,10 @@ These have no report of their own:
   [P65-idle-cores-of-the-start](P65-idle-cores-of-the-start.md).
 - **Other:** [E1-thread-sanitizer-suppressions](E1-thread-sanitizer-suppressions.md), [K6-removed-host-returns](K6-removed-host-returns.md),
   [K8-commands-on-a-rolled-back-etcd](K8-commands-on-a-rolled-back-etcd.md), [K11-second-hung-etcd-member](K11-second-hung-etcd-member.md),
-  [K13-commands-that-race-an-owner-change](K13-commands-that-race-an-owner-change.md), [K18-nested-transactions](K18-nested-transactions.md),
-  [K24-hosts-that-start-together](K24-hosts-that-start-together.md), [K25-concurrent-drains](K25-concurrent-drains.md),
-  [K29-verifications-saturate-the-leader](K29-verifications-saturate-the-leader.md), [N2-abandoned-member](N2-abandoned-member.md),
-  [N7-failure-after-the-seal](N7-failure-after-the-seal.md), [N15-lagging-copy](N15-lagging-copy.md),
+  [K13-commands-that-race-an-owner-change](K13-commands-that-race-an-owner-change.md), [K14-silent-core-wait](K14-silent-core-wait.md),
+  [K18-nested-transactions](K18-nested-transactions.md), [K24-hosts-that-start-together](K24-hosts-that-start-together.md),
+  [K25-concurrent-drains](K25-concurrent-drains.md), [K29-verifications-saturate-the-leader](K29-verifications-saturate-the-leader.md),
+  [N2-abandoned-member](N2-abandoned-member.md), [N7-failure-after-the-seal](N7-failure-after-the-seal.md), [N15-lagging-copy](N15-lagging-copy.md),
   [N24-opening-without-a-reserve](N24-opening-without-a-reserve.md), [N33-late-start-failure](N33-late-start-failure.md),
   [N45-conditions-while-planning-pauses](N45-conditions-while-planning-pauses.md), [N47-revoked-server-certificate](N47-revoked-server-certificate.md),
   [R30-small-store-refuses-writes](R30-small-store-refuses-writes.md), [flaky-tests-after-the-speed-work](flaky-tests-after-the-speed-work.md),
