@@ -241,7 +241,7 @@ The cause of that pause was not traced. Reads were equal to 0.5.0's when they la
 | The copy at 1,400 MiB/s | **Missed:** 339 to 368 | The same store thread serves the guest and the copy, and [the controller](copy-control-by-cause.md) trades the rate against the p99, which has no margin left. [copy-path.md](copy-path.md) has the limits at a fixed rate. |
 | `busy`: 2.4 ms across the drain, then under 1 | **Missed:** 6.2 and 9.0, then 1.5; disturbed, 17, then 12 | Not traced. It was 5.5 and 9.0 before those drains, so the copy is not the cause. A core of steal causes [a backlog of seconds](long-waits.md#what-stands-in-the-way). |
 | `busy`: local after 19 s | About met without steal: 19 and 20 | A run with 0.45 cores of steal took 39 s. |
-| Separate machines: twice the limit, at 1.5 times the guests' p99 | **Missed:** 2.5 times, at 1.5 | [That p99](#21-machines-1): slices waited for the throttle in 70% of the samples. With 600 hosts, the leader's 100 to 410 member changes a second. |
+| Separate machines: twice the limit, at 1.5 times the guests' p99 | **Missed:** 2.5 times, at 1.5 | That p99: slices waited for the throttle in 70% of the samples. With 600 hosts, the leader's 100 to 410 member changes a second. |
 | No pause over 50 ms at a 3 ms round trip; the copy under jitter | Not measured again | See [migration-pause.md](migration-pause.md) and [copy-control-by-cause.md](copy-control-by-cause.md). |
 | 60 µs of CPU per write | **Missed:** 207 | Polling counts: the three stores' threads and the volume's each run for most of a core. At a host's peak a write costs 63 to 74 µs. See [write-path.md](write-path.md). |
 | Peak rates do not fall | **Missed** for one host's writes | [A burst of waits at the load's start](long-waits.md#why-the-peak-fell) gives the daemons the priority. Without it they have 0.5.0's rate. |

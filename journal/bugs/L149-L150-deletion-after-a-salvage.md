@@ -67,3 +67,8 @@ which they would refuse, and requires all three copies to remain instead of one.
 
 An independent model tester salvaged an owner's unacknowledged writes. A takeover dropped them, the next guest's write got a sequence below the salvage's end, and the deletion destroyed it.
 A later epoch now also outdates the complete salvage of an attached volume (`test_takeover_outdates_the_complete_salvage_of_an_attached_volume`). The cost is a second salvage after a repair.
+
+## G245: a hung survivor refused every deletion
+
+The same tester hung the only survivor's device after its salvage was outdated. The member answered from memory and refused the deletion, but no salvage could read it.
+A member whose store has an overdue request, as after a failed salvage, now counts as silent, and keeps its writes (`HungMembersKeepTheirWritesInsteadOfRefusingADeletion`).

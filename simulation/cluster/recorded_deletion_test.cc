@@ -48,7 +48,7 @@ class RecordedDeletionTest : public IdleClusterFixture {
     Operator& administrator = simulation->get_operator();
     administrator.force_deletion(*volume);
     ASSERT_TRUE(cluster->run_until([&] { return administrator.get_pending_count() == 0; }, 60s));
-    ASSERT_EQ(read_volume_key().revision, 0);
+    ASSERT_EQ(read_volume_key().revision, 0) << administrator.get_last_status();
   }
   void check_volume_stays_deleted() {
     if (read_volume_key().revision != 0)
@@ -196,6 +196,21 @@ TEST_P(RecordedDeletionTest, ChangeOfLeaderOutdatesASalvageWithAwaitedHosts) {
   start_placement();
   ASSERT_TRUE(simulation->run_for(20s));
   check_deletion_needs_another_salvage();
+}
+
+TEST_P(RecordedDeletionTest, HungMembersKeepTheirWritesInsteadOfRefusingADeletion) {
+  ASSERT_NO_FATAL_FAILURE(record_incomplete_salvage(*first_peer));
+  ASSERT_NO_FATAL_FAILURE(run_epoch_without_writes());
+  for (const auto& host : cluster->hosts) {
+    host->get_device().get_disk().set_hung(true);
+    // As after a failed salvage, a request is pending. An idle store does not notice the hang.
+    host->get_device().get_store()->write_checkpoint([](const absl::Status&) {});
+  }
+  ASSERT_TRUE(simulation->run_for(30s));
+  ASSERT_NO_FATAL_FAILURE(force_deletion());
+  for (const auto& host : cluster->hosts) host->get_device().get_disk().set_hung(false);
+  ASSERT_TRUE(simulation->run_for(120s));
+  for (Host* host : full_hosts) EXPECT_EQ(host->get_device().get_store()->get_replicas().size(), 1);
 }
 
 TEST_P(RecordedDeletionTest, SilentMemberObeysTheDeletionAfterACompleteSalvageAndARelease) {

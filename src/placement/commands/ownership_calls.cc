@@ -80,7 +80,14 @@ void find_write_above(Context context, const proto::VolumeRecord& record, uint64
   const auto has_later_write = [end](const proto::ReplicaReport& report) {
     return has_write_after(end, report.commit_point(), report.tails());
   };
-  find_report(context, record, has_later_write, std::move(done));
+  // A salvage cannot read a hung store, so its member counts as silent, and keeps its writes.
+  proto::VolumeRecord readable = record;
+  readable.clear_members();
+  for (const proto::Member& member : record.members()) {
+    const StoreView* store = context.hosts.get_host(member.host()).find_store(member);
+    if (store == nullptr || !store->is_unresponsive) *readable.add_members() = member;
+  }
+  find_report(context, readable, has_later_write, std::move(done));
 }
 
 void call_cancel(Context context, const proto::VolumeRecord& record, CommandDeadline deadline,
