@@ -76,6 +76,10 @@ def run_nbd_server(command: Sequence[str], pid_path: Path) -> Iterator[int]:
             yield server.pid
         finally:
             server.terminate()
+            # nbdfuse can deadlock in its shutdown.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                server.wait(timeout=30)
+            server.kill()
 
 
 @contextlib.contextmanager

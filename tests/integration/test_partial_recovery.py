@@ -118,6 +118,8 @@ def test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume(clust
     replace_etcd(cluster)
     assert recover_metadata(cluster, absent_hosts)["volume_count"] == 0
 
+    # The drain's owner may have survived there, and a replica with heartbeats is not checked.
+    cluster.restart(*set(cluster.get_host_names()) - absent_hosts)
     cluster.restart(*absent_hosts)
     assert_replica_is_kept(cluster, outdated_host)
     assert recover_metadata(cluster)["volume_count"] == 1
