@@ -66,7 +66,7 @@ which they would refuse, and requires all three copies to remain instead of one.
 ## L157: a takeover reused the salvage's last sequences
 
 An independent model tester salvaged an owner's unacknowledged writes. A takeover dropped them, the next guest's write got a sequence below the salvage's end, and the deletion destroyed it.
-A later epoch now also outdates the complete salvage of an attached volume (`test_takeover_outdates_the_complete_salvage_of_an_attached_volume`). The cost is a second salvage after a repair.
+A later epoch now also outdates the complete salvage of an attached volume (`test_takeover_outdates_the_complete_salvage_of_an_attached_volume`). The cost is a second salvage after a repair; without it, a silent member reports `writes_lost` for salvaged writes.
 
 ## G245: a hung survivor refused every deletion
 

@@ -54,6 +54,7 @@ These have no report of their own:
 | One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
 | K26: thin stores on one disk drain under a database's load | It takes minutes. |
 | K31: the hook's background process is killed | Writes wait in a migration, and the next save has no proof. |
+| A recovery omits a volume whose drain's owner still runs | Returning hosts keep their replicas, but [log no warning](../test-review-after-0.5.md). |
 | Four databases drain while the hypervisor steals half a core | One run had a pause of 65 ms, which was not traced. |
 | A cluster with 1,048,576 snapshots is drained | 3,778 of 8,192 volumes had moved after 420 s, and etcd used 15 GiB of memory. |
 
@@ -66,7 +67,7 @@ Every bug of the reports below is fixed, except for what the tables above list.
 | A fix was tried, and failed or cost more than it gained | P38, P19, P1, P27, G234 |
 | remora cannot fix it; the report says why | L147, K18, W210, G52, G235 |
 | Examined, but no fix was built | L80, L146, N47, K10, K31, G2, G8, G16, G24, G62, G85, G86, G155, G156, G207, G212, G229, P32, P37 |
-| No time after the main fix, or at all | L13, L87, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last two rows above, and K24 and K25 at full size |
+| No time after the main fix, or at all | L13, L87, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last three rows above, and K24 and K25 at full size |
 | Never reproduced | The stall of the OpenStack demo |
 
 Each has an expected-failure test, except for G239, W210, P16, P19, K24 to K26, the rows without an id, and the second triggers of L80, G161 and G189.

@@ -200,8 +200,11 @@ def test_full_file_system_of_a_map_pauses_only_its_store(host):
         """Repeated, because the map frees its reserve and its obsolete tables."""
         with filler_path.open("ab") as filler, pytest.raises(OSError, match="No space left"):
             os.posix_fallocate(filler.fileno(), 0, 1024 * MIB)
-    # The map's reserve makes the store nearly full before a write fails.
+    # The map's reserve makes the store nearly full before a write fails. Its copy would then
+    # move to the other store, and an idle map would never get ENOSPC.
+    host.cluster.run("copies pause")
     host.send_requests_until_condition("store_nearly_full", fill_file_system, text="ENOSPC")
+    host.cluster.run("copies resume")
     host.overwrite_other_store()
     host.guest.check_content()
     filler_path.unlink()
