@@ -41,6 +41,12 @@ groupadd --non-unique --gid "$qemu_group_id" test-guest
 id libvirt-qemu &>/dev/null || useradd --system --gid libvirt-qemu libvirt-qemu
 usermod --append --groups "test-guest,$(stat --format=%g /dev/kvm 2>/dev/null || echo nogroup)" \
   libvirt-qemu
+# libvirt probes QEMU with CAP_DAC_OVERRIDE, and validates the cached result without it. If only the
+# probe can open /dev/kvm, each lookup probes again, and a probe has no timeout.
+if [[ -e /dev/kvm ]] && ! runuser --user libvirt-qemu -- test -w /dev/kvm; then
+  install --mode 0 /dev/null /run/kvm
+  mount --bind /run/kvm /dev/kvm
+fi
 
 cat >/etc/libvirt/libvirtd.conf <<END
 host_uuid = "$(cat /proc/sys/kernel/random/uuid)"
