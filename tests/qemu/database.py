@@ -92,8 +92,10 @@ class Benchmark:
 
 
 def find_server_errors(guest: GuestShell) -> list[str]:
-    return guest.run_command("grep -E 'WARNING|ERROR|FATAL|PANIC' /tmp/server.log | "
-                             "grep -v 'starting up' || true").splitlines()
+    """The server cancels an autovacuum task whose lock delays pgbench's setup or pg_amcheck."""
+    return guest.run_command(
+        "grep -E 'WARNING|ERROR|FATAL|PANIC' /tmp/server.log | "
+        "grep -v -e 'starting up' -e 'canceling autovacuum task' || true").splitlines()
 
 
 def verify_commits(guest: GuestShell, run_index: int, acknowledged_counts: Counter[int]) -> None:

@@ -173,15 +173,17 @@ def test_domain_that_was_suspended_during_an_outage_can_be_restored(site):
 def test_nbd_domain_pauses_at_a_crash_and_keeps_its_writes(site):
     """libvirt 9.0 cannot make QEMU wait for a reconnection."""
     write_block(site.source, "vdb", "initial")
-    site.deployment.kill("host0")
-    # The delay lets the agent answer before the pause.
+    # The agent of a paused guest does not answer, so the reads start before the crash.
     reader_id = site.source.start_command(
-        "sleep 2; dd if=/dev/vdb of=/dev/null bs=4096 count=1 iflag=direct")
+        "until [ -e /tmp/stop ]; do "
+        "dd if=/dev/vdb of=/dev/null bs=4096 count=1 iflag=direct status=none; done")
+    site.deployment.kill("host0")
     wait_until(lambda: not site.source.is_running(), description="a pause on an I/O error")
     site.deployment.start("host0")
     site.deployment.wait_until_up("host0")
     has_resumed = site.source.is_running()
     site.resume_after_io_error()
+    site.source.run_command("touch /tmp/stop")
     site.source.wait_for_command(reader_id)
     assert read_block(site.source, "vdb") == "initial"
     assert site.source.find_io_errors() == []

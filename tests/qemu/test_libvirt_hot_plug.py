@@ -47,6 +47,7 @@ def test_added_volume_migrates_at_once_and_is_removed(site, volume, frontend):  
     source.change_volume("add-volume", "added")
     source.migrate_to(destination, *LIVE_OPTIONS)
     assert volume.get_status()["owner"] == "host1"
+    destination.wait_for_agent()
     wait_for_disk(destination)
     write_block(destination, "vdd", "first")
     with pytest.raises(CommandError, match="has a disk on volume added"):
@@ -60,6 +61,7 @@ def test_added_volume_migrates_at_once_and_is_removed(site, volume, frontend):  
     plug_disk(destination, frontend)
     wait_for_disk(destination)
     destination.migrate_to(source, *LIVE_OPTIONS)
+    source.wait_for_agent()
     assert read_block(source, "vdd") == "first"
     write_block(source, "vdb", "second")
     source.run_domain_command("destroy")
