@@ -1,6 +1,7 @@
 #pragma once
 
 #include <httplib.h>
+#include <netinet/tcp.h>
 
 #include <chrono>
 #include <condition_variable>
@@ -18,6 +19,15 @@ class BoundedServer final : public httplib::Server {
     new_task_queue = [thread_count] { return new BoundedPool(thread_count); };
     set_read_timeout(kSocketTimeoutSeconds);
     set_write_timeout(kSocketTimeoutSeconds);
+  }
+
+  // Call this after the bind. The kernel then holds each connection until its first byte, so that
+  // kRequestTimeout does not include a client's delay before it. That needs a backlog slot for each
+  // of a browser's six connections, and cpp-httplib sets five.
+  void defer_idle_connections() {
+    const int timeout_seconds = kConnectionTimeout.count();
+    setsockopt(svr_sock_, IPPROTO_TCP, TCP_DEFER_ACCEPT, &timeout_seconds, sizeof(timeout_seconds));
+    ::listen(svr_sock_, kMaxConnectionCount);
   }
 
   // Ends the current connections, and all later ones, without waiting for their clients.

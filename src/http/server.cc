@@ -46,6 +46,7 @@ class HttplibServer final : public Server {
       return httplib::Server::HandlerResponse::Handled;
     });
     port_ = bind_socket(ip, port);
+    server_.defer_idle_connections();
     thread_ = std::jthread([this] {
       const ThreadCreationRetryScope retry_scope;
       server_.listen_after_bind();

@@ -108,6 +108,26 @@ TEST_F(MonitoringServerTest, RangeBeyondTheBodyReturnsNothingElse) {
   EXPECT_EQ(send_request("/")->body, "page");
 }
 
+// A browser opens six connections at once, and does not repeat the request for a script.
+TEST_F(MonitoringServerTest, ServesRequestsThatStartLongAfterTheirConnections) {
+  const sockaddr_in address{.sin_family = AF_INET,
+                            .sin_port = htons(port),
+                            .sin_addr = {.s_addr = htonl(INADDR_LOOPBACK)}};
+  std::vector<FileDescriptor> clients;
+  while (clients.size() < 6) {
+    const int client = clients.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+    ASSERT_EQ(connect(client, reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  }
+  std::this_thread::sleep_for(2s);  // Exceeds BoundedServer::kRequestTimeout.
+  for (const FileDescriptor& client : clients) {
+    const std::string_view request = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    ASSERT_GT(send(client.get(), request.data(), request.size(), MSG_NOSIGNAL), 0);
+    std::string response(1024, '\0');
+    EXPECT_GT(recv(client.get(), response.data(), response.size(), MSG_WAITALL), 0);
+    EXPECT_THAT(response, HasSubstr("200 OK"));
+  }
+}
+
 // cpp-httplib uses select(), and a large cluster's leader has more descriptors than that supports.
 TEST_F(MonitoringServerTest, ServesDescriptorsAboveTheLimitOfSelect) {
   rlimit limit{};

@@ -27,7 +27,8 @@ def test_http_clients_occupy_few_descriptors(cluster):
     with ExitStack() as connections:
         for _ in range(400):
             with suppress(TimeoutError):
-                connections.enter_context(socket.create_connection((ip, int(port)), 0.005))
+                client = connections.enter_context(socket.create_connection((ip, int(port)), 0.005))
+                client.send(b"G")  # The daemon accepts a connection at its first byte.
             time.sleep(0.002)
         assert len(os.listdir(f"/proc/{host['pid']}/fd")) < initial_count + 100
         cluster.restart("host0")
