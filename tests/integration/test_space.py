@@ -287,7 +287,7 @@ def test_spare_leaves_space_in_its_store(cluster):
     write_until_stalled(guest)
     assert cluster.get_host(spare_host)["stores"][0]["available_bytes"] > MIB
     guest.volume.wait_for_status(
-        lambda status: "no other host has space" in status["wait_reason"], "the cause")
+        lambda status: "no other host has space" in (status["wait_reason"] or ""), "the cause")
 
 
 @pytest.mark.parametrize("used_percent, absent_host", [
