@@ -263,3 +263,14 @@ etcd and of the placement service were killed for 15 s. One guest on each host m
 | Volumes with their expected content afterwards, of those checked on the 221 surviving machines | 71,588 of 71,588 |
 | Requests recorded on 1,800 further volumes up to the power cut; violations of linearizability after it | 2.5 million; 0 |
 | Volumes that `metadata recover` left unproven | 1, which had three members on lost machines |
+
+# 600 real daemons after the fixes of K24 and K25
+
+## Question
+
+Both fixes were shown only with 16 daemons or in a simulation, and the scheduler, the copy control and the pacing have all changed since the last run on separate machines.
+One machine cannot hold 600 daemons with 28,800 attached volumes, so on 75:
+
+1. Do all volumes serve within 60 s of a power cut of every machine (K24)?
+2. Do 36, and 108, concurrent drains end (K25)?
+3. Is every read right through both?
