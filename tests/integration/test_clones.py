@@ -27,6 +27,7 @@ def create_image(cluster):
     cluster.run("snapshot create image@v1")
     content = bytes(guest.expected)
     guest.fill()
+    guest.volume.wait_for_complete_copies()
     guest.volume.run("detach")
     return content
 

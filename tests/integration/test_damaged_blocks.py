@@ -1,6 +1,7 @@
 """Damage costs only the blocks that have no intact copy."""
 
 import time
+from contextlib import suppress
 
 import nbd
 import pytest
@@ -14,6 +15,13 @@ from tests.support.waiting import wait_until
 def corrupt_block(guest, host, block):
     corrupt_stored_data(guest.volume.cluster, host,
                         guest.expected[block * BLOCK_BYTES:][:BLOCK_BYTES])
+
+
+def corrupt_block_on_spares(guest, spare_hosts, block):
+    """A spare has the block only if a copy was slow during its write."""
+    for host in spare_hosts:
+        with suppress(AssertionError):
+            corrupt_block(guest, host, block)
 
 
 @pytest.mark.sanitized
@@ -133,6 +141,7 @@ def test_repair_that_cannot_finish_lets_other_copies_reach_its_host(cluster):
     volume = guest.volume
     for host in volume.wait_until_converged()["replica_hosts"]:
         corrupt_block(guest, host, 5)
+    corrupt_block_on_spares(guest, volume.get_hosts_without_copy(), 5)
     with pytest.raises(nbd.Error, match="Input/output error"):
         guest.handle.pread(BLOCK_BYTES, 5 * BLOCK_BYTES)
     cluster.kill(volume.get_remote_hosts()[0])

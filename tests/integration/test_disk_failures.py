@@ -11,8 +11,11 @@ pytestmark = pytest.mark.sanitized
 
 
 def corrupt_block(guest, host, offset):
+    """Returns the member's earlier `filled_bytes`, which is positive if it has missed a write."""
     guest.volume.wait_until_converged()
+    filled_bytes = guest.volume.get_member(host)["filled_bytes"]
     corrupt_stored_data(guest.volume.cluster, host, guest.expected[offset:offset + BLOCK_BYTES])
+    return filled_bytes
 
 
 @pytest.mark.cluster(nodes=3)
@@ -39,9 +42,14 @@ def test_verify_fails_for_a_corrupt_copy(cluster):
 
 def test_read_of_a_corrupt_local_block_uses_another_copy_and_repairs_it(cluster):
     guest = create_filled_guest(cluster)
-    corrupt_block(guest, "host0", MIB)
-    guest.check_content()
-    wait_until(lambda: guest.volume.get_member("host0")["filled_bytes"])
+    initial_bytes = corrupt_block(guest, "host0", MIB)
+
+    def read_and_get_filled_bytes():
+        """A read skips the local store while that is slow."""
+        guest.check_content()
+        return guest.volume.get_member("host0")["filled_bytes"]
+
+    wait_until(read_and_get_filled_bytes, lambda filled_bytes: filled_bytes > initial_bytes)
     guest.volume.wait_until_converged()
 
 
@@ -52,8 +60,9 @@ def test_scrub_repairs_bit_rot(cluster, is_attached):
     host = guest.volume.get_remote_hosts()[0]
     if not is_attached:
         guest.volume.run("detach")
-    corrupt_block(guest, host, MIB)
-    wait_until(lambda: guest.volume.get_member(host), lambda member: member["filled_bytes"])
+    initial_bytes = corrupt_block(guest, host, MIB)
+    wait_until(lambda: guest.volume.get_member(host),
+               lambda member: member["filled_bytes"] > initial_bytes)
     guest.volume.wait_until_converged()
     guest.connect(guest.volume.attach(host, is_forced=True))
     guest.check_content()

@@ -3,11 +3,10 @@
 import os
 import re
 import signal
-from contextlib import suppress
 
 import pytest
 
-from tests.integration.test_damaged_blocks import corrupt_block
+from tests.integration.test_damaged_blocks import corrupt_block, corrupt_block_on_spares
 from tests.support.cluster import MIB, REPOSITORY_DIRECTORY, CommandError
 from tests.support.guest import BLOCK_BYTES, Guest, create_filled_guest, is_command_complete
 from tests.support.volume import Volume
@@ -44,7 +43,9 @@ def test_host_without_etcd_is_reported_and_does_not_restart_under_its_guest(clus
     guest.volume.wait_until_converged()
     wait_until_healthy(cluster)
     with firewall.separate_processes(["host0"], ["etcd"]):
-        status = wait_until(lambda: cluster.run("status"), lambda status: status["health"] != "ok")
+        status = wait_until(lambda: cluster.run("status"),
+                            lambda status: get_subjects(status, "host_without_etcd"))
+        assert status["health"] != "ok"
         assert get_subjects(status, "host_without_etcd") == ["host host0"]
         with pytest.raises(CommandError, match="cannot use etcd"):
             cluster.run("host maintenance host0 --allow-attached --timeout 1")
@@ -65,9 +66,7 @@ def test_status_names_a_volume_whose_request_does_not_complete(cluster):
     spare_hosts = guest.volume.get_hosts_without_copy()
     cluster.kill(*remote_hosts)
     guest.write(BLOCK_BYTES)
-    for host in spare_hosts:  # A spare has the block if a copy was slow during its write.
-        with suppress(AssertionError):
-            corrupt_block(guest, host, 0)
+    corrupt_block_on_spares(guest, spare_hosts, 0)
     corrupt_block(guest, "host0", 0)
     cookie = guest.handle.aio_pread(bytearray(BLOCK_BYTES), 0)
     wait_until(lambda: cluster.run_as_text("status"), lambda text: "request to volume db" in text)

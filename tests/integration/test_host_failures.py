@@ -91,6 +91,8 @@ def test_returning_member_receives_only_the_changed_blocks(cluster, verb):
     guest = create_filled_guest(cluster, 32 * MIB)
     host = guest.volume.get_remote_hosts()[0]
     guest.volume.wait_until_converged()
+    # The counter restarts with the daemon.
+    initial_bytes = 0 if verb == "kill" else guest.volume.get_member(host)["filled_bytes"]
     cluster.kill(host) if verb == "kill" else cluster.run(f"dev pause {host}")
     wait_until_unreachable(guest.volume, host)
     assert guest.volume.get_status()["min_durable_copies"] == 2
@@ -99,7 +101,8 @@ def test_returning_member_receives_only_the_changed_blocks(cluster, verb):
         guest.write(offset, BLOCK_BYTES)
     cluster.restart(host) if verb == "kill" else cluster.run(f"dev resume {host}")
     assert host in guest.volume.wait_until_converged()["replica_hosts"]
-    assert guest.volume.get_member(host)["filled_bytes"] <= 1.2 * len(offsets) * BLOCK_BYTES
+    filled_bytes = guest.volume.get_member(host)["filled_bytes"] - initial_bytes
+    assert filled_bytes <= 1.2 * len(offsets) * BLOCK_BYTES
     guest.check_content()
 
 

@@ -53,7 +53,7 @@ def fail_disk_writes(cluster: Cluster, host: str) -> None:
 
 def corrupt_stored_data(cluster: Cluster, host: str, data: bytes) -> None:
     """Flips one bit in each occurrence of `data` in the host's log file."""
-    path = max(cluster.get_data_directory(host).iterdir(), key=lambda path: path.stat().st_size)
+    path = cluster.get_data_directory(host) / "log"
     corrupted_count = 0
     with path.open("r+b", buffering=0) as file:
         for offset, content in _read_data_extents(file.fileno()):

@@ -101,6 +101,7 @@ class Guest:
 def create_filled_guest(cluster: Cluster, size_bytes: int = 16 * MIB, name: str = "db") -> Guest:
     guest = Guest(Volume(cluster, name, size_bytes))
     guest.fill()
+    guest.volume.wait_for_complete_copies()
     return guest
 
 

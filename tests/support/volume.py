@@ -60,6 +60,13 @@ class Volume:
     def wait_for_status(self, predicate: Callable[[Json], object], description: str) -> Json:
         return wait_until(self.get_status, predicate, f"{description} in volume {self.name}")
 
+    def wait_for_complete_copies(self) -> None:
+        """A write commits on any three members, so a slow copy may receive it only by a fill."""
+        self.wait_for_status(
+            lambda status: all(member["completeness"] == 1 for member in status["members"]
+                               if member["role"] == "full" and member["is_reachable"]),
+            "complete copies")
+
     def wait_for_trimmed_spare(self) -> None:
         """A spare that still holds the writes would be complete without a copy."""
         self.wait_for_status(
