@@ -1,4 +1,10 @@
 // Replicas that no volume lists and that have no tombstone.
+#include <absl/cleanup/cleanup.h>
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+
+#include <sstream>
+
 #include "metadata/encoding.h"
 #include "metadata/keys.h"
 #include "simulation/cluster/bit_rot.h"
@@ -103,6 +109,49 @@ TEST_P(OrphanScenarioTest, RemovedReplicaIsKeptIfEtcdLacksTheRecordAndTheTombsto
   expect_orphan_is_kept();
   get_fabric().heal_partitions();
   EXPECT_TRUE(wait_for_collection());
+}
+
+// A replica with heartbeats is not checked, so the drain's owner must end.
+TEST_P(OrphanScenarioTest, ReturningHostsReportAVolumeThatWasOmittedDuringItsDrain) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  // Each host that can own the drain keeps the ended attachment of a guest.
+  for (Host* host : {first_peer, second_peer}) {
+    ASSERT_TRUE(run_command(Command::kAttach, *host));
+    ASSERT_TRUE(run_command(Command::kDetach, *host));
+  }
+  simulation->get_operator().set_draining(first_peer->get_name(), true);
+  ASSERT_TRUE(cluster->run_until(
+      [&] {
+        return volume->record.attachment().is_internal() &&
+               volume->record.opened_epoch() == volume->record.epoch();
+      },
+      10s));
+  stop_placement();
+  ASSERT_TRUE(simulation->run_for(1s));
+  std::set<std::string> member_hosts;
+  for (const proto::Member& member : volume->record.members()) member_hosts.insert(member.host());
+  for (const std::string& name : member_hosts) {
+    if (name != get_owner().get_name()) cluster->get_host(name).get_process().crash();
+  }
+  restore_backup({});
+  ASSERT_TRUE(simulation->get_metadata_loss().run_partial_recovery(member_hosts));
+  ASSERT_TRUE(volume->is_omitted);
+
+  std::ostringstream log;
+  const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] {
+    spdlog::set_default_logger(logger);
+  };
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
+  for (const std::string& name : member_hosts) cluster->get_host(name).start_daemon();
+  ASSERT_TRUE(simulation->run_for(kCollectionTimeout));
+  EXPECT_THAT(log.str(), testing::HasSubstr("has a guest here"));
+  EXPECT_THAT(log.str(), testing::HasSubstr("etcd has no record of it"));
+
+  start_placement();
+  ASSERT_NO_FATAL_FAILURE(recover_metadata());
+  EXPECT_TRUE(simulation->check_recovery());
 }
 
 // A watch event of a restored etcd, without the key in the current generation.

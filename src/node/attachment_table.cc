@@ -112,6 +112,8 @@ void AttachmentTable::confirm_deletion(VolumeId id, const absl::Status& not_foun
     if (is_deleted || !has_guest()) {
       open_deleted_attachments(id);
       reconcile_volume(id, not_found);
+    } else {
+      end_internal_attachments(id);
     }
     // Also for an ended attachment, because the guest of a migration's source may resume.
     if (!is_deleted && has_guest() && omitted_volumes_.insert(id).second)
@@ -120,6 +122,14 @@ void AttachmentTable::confirm_deletion(VolumeId id, const absl::Status& not_foun
   };
   explain_absence(host_.key_values, find_attached_volume(id),
                   lifetime_.guard(std::move(handle_absence)));
+}
+
+// Their heartbeats would keep the members from comparing their replicas with etcd.
+void AttachmentTable::end_internal_attachments(VolumeId id) {
+  for (auto& [attachment_id, entry] : entries_) {
+    if (!entry.guest_export && entry.attachment->get_volume_id() == id)
+      entry.attachment->handle_volume_deletion();
+  }
 }
 
 // Returns the newest record that this daemon or the previous one has read.

@@ -112,6 +112,7 @@ class AttachmentTable {
   void start_refresh(VolumeId id);
   void confirm_deletion(VolumeId id, const absl::Status& not_found,
                         ResultCallback<metadata::VersionedVolume> done);
+  void end_internal_attachments(VolumeId id);
   proto::AttachedVolume find_attached_volume(VolumeId id) const;
   bool has_guest_export(VolumeId id) const;
   bool has_active_suspended_attachment(VolumeId id) const;
