@@ -20,6 +20,7 @@ Root can also still write through the socket of a domain that runs, which corrup
 An independent model tester let a daemon of 0.5.0 close the epoch, as a migration's destination or a fence's deputy. It stored the plain attachment id, and the image was restored.
 The record now also has `upgraded_attachment_id`, which 0.5.0 preserves as an unknown field. A last writer with that plain id is read as unproven.
 `last_vm` would have needed no new field, but a migration replaces it. Test: `test_old_memory_snapshot_is_refused_after_a_takeover_by_the_previous_version`.
+`UpgradedInstanceTest` detects its three mutations in `snapshot_rules.toml`.
 
 ## K31 stays open
 

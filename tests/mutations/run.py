@@ -28,6 +28,7 @@ class Mutation:
     scenario: str | None  # The scripted test that runs instead of random seeds.
     is_detection_expected: bool
     unit_test: tuple[str, str] | None  # The program and test that run instead of the simulator.
+    pytest_node: str | None  # The integration test that runs instead, for a rule of a command.
 
 
 def apply_edits(name: str, edits: list[dict[str, str]]) -> dict[str, str]:
@@ -52,6 +53,7 @@ def load_mutations() -> dict[str, Mutation]:
             table.get("scenario"),
             "redundant_because" not in table,
             next(((key, value) for key, value in table.items() if key.endswith("_test")), None),
+            table.get("pytest_node"),
         )
         for name, table in tables.items()
     }
@@ -100,6 +102,17 @@ def run_unit_test(directory: Path, program: str, test_name: str,
     return (f"`{test_name}`", f"exit status {result.returncode}") if result.returncode else None
 
 
+def run_integration_test(directory: Path, node: str, job_count: int) -> tuple[str, str] | None:
+    """Returns the name of the test `node` and a description of its failure, or None."""
+    build_target(directory, "remora", job_count)
+    environment = os.environ | {"REMORA_BUILD_DIRECTORY": str(directory / "build/release")}
+    result = subprocess.run([sys.executable, "-m", "pytest", "-n0", node], capture_output=True,
+                            text=True, cwd=REPOSITORY_DIRECTORY, env=environment)
+    match = re.search(r"^E +(.*)", result.stdout, re.MULTILINE)
+    is_failed = result.returncode == 1  # Other codes mean that the test has not run.
+    return (f"`{node.split('::')[-1]}`", match[1]) if is_failed and match else None
+
+
 def find_first_failure(directory: Path, seed_count: int, job_count: int) -> tuple[int, str] | None:
     """Builds the simulator in `directory`. Returns the lowest failing seed and its violation."""
     build_target(directory, "remora-sim", job_count)
@@ -121,6 +134,8 @@ def run_mutation(mutation: Mutation, directory: Path, seed_count: int, job_count
     try:
         if mutation.unit_test:
             failure = run_unit_test(directory, *mutation.unit_test, job_count)
+        elif mutation.pytest_node:
+            failure = run_integration_test(directory, mutation.pytest_node, job_count)
         elif mutation.scenario:
             failure = run_scenario(directory, mutation.scenario, job_count)
         else:
