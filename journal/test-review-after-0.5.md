@@ -141,6 +141,19 @@ An independent model reviewer found the first two changes as strict, except that
 
 | Test | Cause | Change |
 |---|---|---|
-| `test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume` | In 2 of 48 runs the drain's owner had no member, so it was not killed. Its heartbeats then kept the returning hosts from checking their replicas, and from logging the awaited warning. Nothing was deleted. | The surveyed hosts restart first, so the check always runs. The product still omits the warning in that state. |
+| `test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume` | In 2 of 48 runs the drain's owner had no member, so it was not killed. Its heartbeats then kept the returning hosts from checking their replicas, and from logging the awaited warning. Nothing was deleted. | The surveyed hosts restart first, so the check always runs. [G247](bugs/G247-owner-of-an-omitted-volume.md) is the product's part. |
 | `test_memory_file_on_fuse_is_refused_without_a_reply_from_its_server` | After the assertions, `nbdfuse` deadlocked at SIGTERM. | `run_nbd_server` kills a server 30 s later. |
 | `test_full_file_system_of_a_map_pauses_only_its_store` | The planner moved the copy to the host's other store before the map had failed a write, as it did in 5 of 5 runs with slower requests. | Copies are paused until the map has ENOSPC. |
+
+## The remaining changes
+
+A model reviewer who had written none of them read these changes, and ran each test.
+
+| Test | Verdict |
+|---|---|
+| `test_full_file_system_of_a_map_pauses_only_its_store` (c70618da) | As strict. Every assertion remains, and copies resume before the overwrite and the recovery. The guest's copy is now certain to be on the full store while its requests are checked. |
+| `test_markers_of_removed_members_delete_no_replica_of_an_omitted_volume` (9a3833d8) | The same assertions, and the markers must now survive a restart. It **lost** the rare case of a surviving owner, which was a bug. `ReturningHostsReportAVolumeThatWasOmittedDuringItsDrain` restores that case for every run. |
+| `run_nbd_server` in `test_memory_file_on_fuse_is_refused_without_a_reply_from_its_server` (9a3833d8) | As strict. It kills only a server that is not remora's, after the assertions, and its exit status was never checked. |
+| `deployment_injector.py`, the loss of two hosts during congestion (21add16c) | Required: the log message that it awaited went with shedding. The same hosts are killed and wiped, at any time within the same 9.5 s. So some kills now precede a backlog. |
+| `RealTimeBudgetTest` (eb2f311c) | Required by a budget for the process instead of each thread. It still covers the exact share and an hour of idle time. **Looser:** its tolerance grew from 1% of the time to 5%. The upper bound has 1% again, and the lower one 3%, because the shares are 47.8 to 48.8%. |
+| `ChangesTheSizeTwiceOnlyForAGuestThatMissedAResizeInAnotherClient` of `server_test.cc` | Stricter by a third growth, and by comparing with the device's size. It had **lost** the check of the first size that the new client reads. Restored, for all three tests that share the code. |

@@ -33,3 +33,4 @@ which their reads already do.
 
 An independent model tester verified nine volumes on a device of 20 requests a second. An unrelated verification of 8 MiB then took 79 s instead of 0.2 s,
 because that device held all 64 pending reads. The bound now applies to each store, and other reads pass those that wait for a full one (`ReadLimiterTest`).
+With one bound for all stores again, `SlowStoreDelaysNoReadOfOtherStores` fails.

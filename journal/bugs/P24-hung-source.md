@@ -13,4 +13,4 @@
 - **Symptom:** a repair stayed at one durable copy for 60 s when the device of its only remote source hung.
 - **Cause:** silence cancelled a slice only while another source was known to be fast. The owner's copy is not preferred, so it had never been measured.
 - **Fix:** a source that is not preferred counts as fast until its first request. Counting every untried source cancelled the only slice of two busy ones.
-- **Test:** `FillTest.SlicesOfTheOnlyPreferredSourceMoveIfItIsSilent`.
+- **Test:** `FillTest.SlicesOfTheOnlyPreferredSourceMoveIfItIsSilent`, which fails with the fix reverted.

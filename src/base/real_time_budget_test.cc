@@ -32,8 +32,11 @@ TEST(RealTimeBudgetTest, ThreadsWithinTheShareAreNeverDemoted) {
 
 TEST(RealTimeBudgetTest, AnyNumberOfThreadsGetsAboutHalfOfTheCores) {
   for (const auto& [thread_count, core_count] : {std::pair(1, 1), {4, 4}, {20, 4}, {32, 32}}) {
-    EXPECT_NEAR(simulate_threads(thread_count, core_count) / core_count, 0.5, 0.05)
-        << "thread_count=" << thread_count << " core_count=" << core_count;
+    SCOPED_TRACE(testing::Message()
+                 << "thread_count=" << thread_count << " core_count=" << core_count);
+    const double share = simulate_threads(thread_count, core_count) / core_count;
+    EXPECT_LE(share, 0.51);
+    EXPECT_GE(share, 0.47);
   }
 }
 

@@ -79,7 +79,7 @@ class VhostServerTest : public testing::Test {
     auto [channel, server_channel] = open_socket_pair().value();
     client.send(TestClient::make_message(RequestType::kSetBackendChannel),
                 {share_descriptor(std::move(server_channel))});
-    client.read_config();
+    EXPECT_EQ(uint64_t{client.read_config().sector_count}, device.contents.size() / kSectorBytes);
     client.start_rings();
     std::vector<uint64_t> announced_counts;
     while (MessageReader().read_message(channel.get()).value())
