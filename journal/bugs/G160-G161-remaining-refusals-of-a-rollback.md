@@ -10,6 +10,6 @@ An independent model tester **found** both in the [admission check](G102-G103-ro
 [space-admission.md](../space-admission.md) has the design.
 
 **Open:** a command of 0.5.0 still cannot start a flatten whose bound does not fit, and an owner of 0.5.0 cannot count.
-`test_previous_command_flattens_a_clone_that_inherits_few_blocks` is an expected failure.
+`test_previous_command_flattens_a_clone_that_inherits_few_blocks` and `test_previous_owner_rolls_back_a_volume_of_half_a_store` are expected failures.
 
 **Tests:** `test_rollback_that_only_replaces_blocks_runs_beside_a_volume_that_fills_the_stores`, `test_previous_command_rolls_back_a_volume_of_half_a_store`.

@@ -15,7 +15,7 @@ also leaves the volume unchanged. The error and the manual name the remedies.
 
 **What remains.** A block can be damaged between the two passes. A volume that is `importing` already is not verified, and neither is one on a host of 0.5.0. The error then names the same remedies, except on that host.
 
-**Test.** `test_rollback_to_a_damaged_snapshot_changes_nothing`. `RollbackLeavesAUsableVolumeIfItsSnapshotIsDamagedAfterTheFirstPass` is an expected failure.
+**Test.** `test_rollback_to_a_damaged_snapshot_changes_nothing`. `RollbackLeavesAUsableVolumeIfItsSnapshotIsDamagedAfterTheFirstPass` and `test_previous_owner_refuses_a_rollback_to_a_damaged_snapshot` are expected failures.
 
 ## Regressions of the fix
 

@@ -27,7 +27,7 @@ A deletion ends a running repair, so a repeated salvage might not have helped. T
 **Cost.** One key for each salvaged volume, and one read for each forced deletion. A salvage now needs a write to etcd. It applies until the volume is deleted: if the volume is
 written again, `--force` needs another salvage, while a deletion without it does not.
 
-**Limits.** A leader of 0.5.0 neither writes nor reads the key, and its deletion leaves the key until the next recovery. A loss of etcd's data loses a salvage that no backup has.
+**Limits.** A leader of 0.5.0 neither writes nor reads the key, and its deletion leaves the key until the next recovery. A loss of etcd's data loses a salvage that no backup has ([L158](L158-salvage-lost-with-etcd.md)).
 
 **Tests.** `SalvageProtectsWritesAfterAChangeOfLeader`, `SalvageProtectsWritesFromAConcurrentDeletion`, `SalvageProtectsWritesInALaterEpoch` and
 `AnsweringMemberWithALaterWriteBlocksTheDeletionAfterASalvage` each have a mutation in `deletion_rules.toml`. Others: `SalvageLeavesNoKeyAfterAnUnforcedDeletion`,
@@ -66,9 +66,9 @@ which they would refuse, and requires all three copies to remain instead of one.
 ## L157: a takeover reused the salvage's last sequences
 
 An independent model tester salvaged an owner's unacknowledged writes. A takeover dropped them, the next guest's write got a sequence below the salvage's end, and the deletion destroyed it.
-A later epoch now also outdates the complete salvage of an attached volume (`test_takeover_outdates_the_complete_salvage_of_an_attached_volume`). The cost is a second salvage after a repair; without it, a silent member reports `writes_lost` for salvaged writes.
+A later epoch now also outdates the complete salvage of an attached volume (`test_takeover_outdates_the_complete_salvage_of_an_attached_volume`, with a mutation). The cost is a second salvage after a repair; without it, a silent member reports `writes_lost` for salvaged writes.
 
 ## G245: a hung survivor refused every deletion
 
 The same tester hung the only survivor's device after its salvage was outdated. The member answered from memory and refused the deletion, but no salvage could read it.
-A member whose store has an overdue request, as after a failed salvage, now counts as silent, and keeps its writes (`HungMembersKeepTheirWritesInsteadOfRefusingADeletion`).
+A member whose store has an overdue request, as after a failed salvage, now counts as silent, and keeps its writes (`HungMembersKeepTheirWritesInsteadOfRefusingADeletion`, with a mutation).

@@ -27,3 +27,5 @@ A loss of the domain in that time loses no write, but the takeover waits for the
 
 The expected failure `TakeoverSurvivesTheLossOfADomainDuringAMove` shows it. The data is safe without those three, but they are a quorum of witnesses, and
 may have stored a later record. So a fix must also change the witnesses' quorum, which owners of 0.5.0 do not obey. It has not been built.
+
+A takeover that reaches only one domain [adopts writes](../commit-across-domains.md) that no other has. `TakeoverAdoptsNoWriteThatOnlyOneDomainHas` is the expected failure.

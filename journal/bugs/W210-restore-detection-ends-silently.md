@@ -6,4 +6,4 @@
 - **Open:** with those releases, a restore is still detected only by a host that knows something newer.
 - **Rejected:** refusing writes, which would stop every cluster on a supported release. Using another call: only the reply to Status has the Raft index. Each reply's header has the Raft term, which a restore resets.
   But that shows nothing unless the snapshot's etcd had had more elections than the new one, and it needs another stored baseline.
-- **Test:** `RestoreCheckTest.WarnsOnceIfEtcdDeniesTheStatusCall`.
+- **Test:** `RestoreCheckTest.WarnsOnceIfEtcdDeniesTheStatusCall`. `DetectsARestoreAlthoughEtcdDeniesTheStatusCall` is an expected failure.

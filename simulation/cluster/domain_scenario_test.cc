@@ -30,12 +30,12 @@ class DomainScenarioTest : public IdleClusterFixture {
     });
   }
 
-  void partition_destination_from_other_domains() {
+  void partition_from_other_domains(Host& target) {
     for (const auto& host : cluster->hosts) {
-      if (host->get_domain() != destination->get_domain())
-        partition_hosts({destination}, {host.get()});
+      if (host->get_domain() != target.get_domain()) partition_hosts({&target}, {host.get()});
     }
   }
+  void partition_destination_from_other_domains() { partition_from_other_domains(*destination); }
 
   // Stops the placement service before the spare leaves.
   void migrate_into_domain_with_two_members() {
@@ -83,6 +83,27 @@ TEST_P(DomainScenarioTest, TakeoverSurvivesTheLossOfADomainDuringAMove) {
   ASSERT_TRUE(simulation->run_for(20s));
   const bool is_attached = run_command(Command::kForcedAttach, *owner);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_attached) << "L80", "L80");
+  check_recovery_after_healing();
+}
+
+// Known issue L80: a takeover copies the tail only to the members that answer.
+TEST_P(DomainScenarioTest, TakeoverAdoptsNoWriteThatOnlyOneDomainHas) {
+  ASSERT_NO_FATAL_FAILURE(migrate_into_domain_with_two_members());
+  std::set<std::string> domain_hosts;
+  for (const auto& host : cluster->hosts) {
+    if (host->get_domain() != destination->get_domain()) continue;
+    domain_hosts.insert(host->get_name());
+    partition_from_other_domains(*host);
+  }
+  ASSERT_FALSE(write_block(*destination));
+  ASSERT_TRUE(simulation->run_for(10s));
+  ASSERT_TRUE(volume->durability.has_copy_outside(domain_hosts));
+  destination->get_process().crash();
+  destination->start_daemon();
+  ASSERT_TRUE(simulation->run_for(20s));
+  const bool has_copy = volume->durability.has_copy_outside(domain_hosts);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_copy) << "L80", "L80");
+  start_placement();
   check_recovery_after_healing();
 }
 

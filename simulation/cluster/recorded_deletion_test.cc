@@ -1,4 +1,6 @@
 // Recoveries of the metadata on disjoint sets of hosts, and deletions that members have missed.
+#include <gtest/gtest-spi.h>
+
 #include "metadata/generation_guard.h"
 #include "metadata/keys.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
@@ -128,6 +130,18 @@ TEST_P(RecordedDeletionTest, ReturningMembersKeepWritesThatASalvageHasMissed) {
   salvage_volume(/*missed_write_count=*/2);
   if (delete_salvaged_volume() != kCopyCount)
     cluster->environment.report_violation("deletion destroyed writes that the salvage lacks");
+}
+
+// Known issue L158: the stores record the deletion, but only etcd records the salvage's end.
+TEST_P(RecordedDeletionTest, SalvageProtectsWritesAfterALossOfEtcd) {
+  salvage_volume(/*missed_write_count=*/2);
+  ASSERT_NO_FATAL_FAILURE(force_deletion());
+  ASSERT_NO_FATAL_FAILURE(recover_with_hosts(all_hosts));
+  ASSERT_TRUE(simulation->run_for(120s));
+  const bool has_copy = std::ranges::any_of(full_hosts, [](Host* host) {
+    return !host->get_device().get_store()->get_replicas().empty();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_copy) << "L158", "L158");
 }
 
 TEST_P(RecordedDeletionTest, SalvageProtectsWritesAfterAChangeOfLeader) {

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -11,6 +12,7 @@
 #include "etcd/restore_detector.h"
 #include "etcd/test_cluster.h"
 #include "etcd_api/rpc.grpc.pb.h"
+#include "metadata/keys.h"
 #include "network/sockets.h"
 
 namespace remora {
@@ -191,6 +193,63 @@ TEST_F(RestoreCheckTest, WarnsOnceIfEtcdDeniesTheStatusCall) {
   EXPECT_THAT(sink->last_formatted(),
               testing::ElementsAre(testing::AllOf(testing::HasSubstr("cannot detect"),
                                                   testing::HasSubstr("permission denied"))));
+}
+
+// Has a baseline above its Raft index, as after the restore of a snapshot.
+class RestoredEtcd final : public etcdserverpb::KV::Service,
+                           public etcdserverpb::Maintenance::Service {
+ public:
+  std::atomic<bool> denies_status = false;
+
+ private:
+  grpc::Status Range(grpc::ServerContext* /*context*/,
+                     const etcdserverpb::RangeRequest* /*request*/,
+                     etcdserverpb::RangeResponse* /*response*/) override {
+    return grpc::Status::OK;
+  }
+  grpc::Status Txn(grpc::ServerContext* /*context*/, const etcdserverpb::TxnRequest* /*request*/,
+                   etcdserverpb::TxnResponse* response) override {
+    mvccpb::KeyValue& baseline = *response->add_responses()->mutable_response_range()->add_kvs();
+    baseline.set_key(metadata::kRaftIndexKey);
+    baseline.set_value("1000");
+    baseline.set_mod_revision(1);
+    return grpc::Status::OK;
+  }
+  grpc::Status Status(grpc::ServerContext* /*context*/,
+                      const etcdserverpb::StatusRequest* /*request*/,
+                      etcdserverpb::StatusResponse* response) override {
+    response->set_version("3.4.45");
+    response->mutable_header()->set_revision(1);
+    return denies_status ? grpc::Status(grpc::PERMISSION_DENIED, "") : grpc::Status::OK;
+  }
+};
+
+// Known issue W210: only the reply to Status has the Raft index.
+TEST(RestoreDetectionTest, DetectsARestoreAlthoughEtcdDeniesTheStatusCall) {
+  const TestAuthority authority;
+  const TlsFiles files = authority.issue({.name = "etcd", .alternative_names = {"127.0.0.1"}});
+  RestoredEtcd service;
+  const FakeServer server(files, {static_cast<etcdserverpb::KV::Service*>(&service),
+                                  static_cast<etcdserverpb::Maintenance::Service*>(&service)});
+  const auto reactor = *Reactor::create();
+  EtcdClient client(*reactor, {server.endpoint}, files);
+  // Repeats a check that fails, as before the connection is open.
+  const auto detect_restore = [&] {
+    std::optional<absl::StatusOr<bool>> result = absl::UnavailableError("");
+    RestoreDetector detector(*reactor, client);
+    EXPECT_TRUE(run_until(*reactor, [&] {
+      if (result && !result->ok()) {
+        result.reset();
+        detector.check_reply([&](const absl::StatusOr<bool>& reply) { result = reply; });
+      }
+      return result && result->ok();
+    }));
+    return result == absl::StatusOr<bool>(true);
+  };
+  ASSERT_TRUE(detect_restore());
+  service.denies_status = true;
+  const bool is_detected = detect_restore();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected) << "W210", "W210");
 }
 
 // While it is hung, it answers keepalives but no read, and its streams stay open.

@@ -1,0 +1,109 @@
+// Expected failures for open bugs of journal/bugs/README.md that need no other suite's fixture.
+#include <absl/strings/match.h>
+#include <gtest/gtest-spi.h>
+
+#include <deque>
+
+#include "node/duplicate_host_check.h"
+#include "proto/admin.pb.h"
+#include "simulation/cluster/idle_cluster_fixture.h"
+
+namespace remora::sim {
+namespace {
+
+// The first check of a daemon that has the name and certificate of `host`, and no store.
+struct DuplicateHost {
+  DuplicateHost(Environment& environment, const Host& host, const std::string& listen_address)
+      : process(environment.scheduler, "duplicate"),
+        network(environment.fabric, process, {host.get_name(), PeerRole::kHost}),
+        key_values(environment.etcd, process),
+        check(process, network, key_values, {},
+              {.host_name = host.get_name(), .listen_address = listen_address}) {
+    check.start([this](const absl::Status& status) { result = status; });
+  }
+
+  Process process;
+  SimulatedNetwork network;
+  SimulatedKeyValueStore key_values;
+  DuplicateHostCheck check;
+  std::optional<absl::Status> result;
+};
+
+class KnownIssueTest : public IdleClusterFixture {
+ protected:
+  absl::Status check_duplicate_host(const std::string& listen_address) {
+    const DuplicateHost& duplicate =
+        duplicates_.emplace_back(cluster->environment, *owner, listen_address);
+    EXPECT_TRUE(cluster->run_until([&] { return duplicate.result.has_value(); }, 20s));
+    return duplicate.result.value_or(absl::DeadlineExceededError(""));
+  }
+
+ private:
+  std::deque<DuplicateHost> duplicates_;
+};
+
+// G246: a daemon that has the recorded address is taken for a restart.
+TEST_P(KnownIssueTest, DuplicateHostWithTheSameAddressIsRefused) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  ASSERT_TRUE(absl::IsFailedPrecondition(check_duplicate_host("10.0.0.2:7000")));
+  const absl::Status status = check_duplicate_host(owner->get_address());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()) << "G246", "G246");
+}
+
+// G246: etcd has no record of the host.
+TEST_P(KnownIssueTest, DuplicateHostIsRefusedBeforeTheHostReachesAnEmptyEtcd) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  owner->get_key_values().set_reachable(false);
+  restore_backup({});
+  const absl::Status status = check_duplicate_host("10.0.0.2:7000");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()) << "G246", "G246");
+}
+
+// W212: only a process that knows a later state detects the rollback.
+TEST_P(KnownIssueTest, RolledBackEtcdReportsNoAttachedVolumeAsDetached) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  ASSERT_TRUE(run_command(Command::kDetach, *owner));
+  const KeyValueService::Backup backup = cluster->environment.etcd.take_backup();
+  ASSERT_TRUE(run_command(Command::kAttach, *owner));
+  for (const auto& host : cluster->hosts) host->get_key_values().set_reachable(false);
+  stop_placement();
+  restore_backup(backup);
+  start_placement();
+  ASSERT_TRUE(simulation->run_for(10s));
+
+  proto::NamedVolumeRequest request;
+  request.set_name(volume->record.name());
+  std::optional<bool> is_reported_as_detached;
+  simulation->get_operator().get_leader_channel().call(
+      rpc::kShowVolume, request, 10s, [&](const absl::StatusOr<proto::VolumeStatus>& status) {
+        is_reported_as_detached = status.ok() && status->owner().empty();
+      });
+  ASSERT_TRUE(cluster->run_until([&] { return is_reported_as_detached.has_value(); }, 20s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_reported_as_detached, false) << "W212", "W212");
+
+  owner->get_process().crash();
+  owner->get_key_values().set_reachable(true);
+  owner->start_daemon();
+  EXPECT_TRUE(cluster->run_until([&] { return cluster->monitor.is_metadata_frozen(); }, 30s));
+}
+
+// G239: the deadline of a command does not depend on etcd's latency.
+TEST_P(KnownIssueTest, CommandOnASlowEtcdSucceedsOrNamesEtcd) {
+  ASSERT_NO_FATAL_FAILURE(start_idle_cluster(3));
+  const KeyValueOptions options{.latency = {2500ms, 2500ms}, .timeout = 12s};
+  for (const auto& host : cluster->hosts) host->get_key_values().get_options() = options;
+  cluster->placements.at(0)->get_key_values().get_options() = options;
+  Operator& client = simulation->get_operator();
+  client.send_command(Command::kMigrate, *volume, first_peer->get_name());
+  client.send_command(Command::kDetach, *volume, "");
+  ASSERT_TRUE(cluster->run_until([&] { return client.get_pending_count() == 0; }, 120s));
+  const absl::Status& status = client.get_last_status();
+  ASSERT_TRUE(status.ok() || absl::IsAborted(status)) << status;
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(status.ok() || absl::StrContains(status.message(), "etcd")) << "G239", "G239");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueTest, ::testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace remora::sim
