@@ -100,7 +100,8 @@ def test_failed_disk_is_reported_replaced_and_avoided(cluster, is_owner):
     assert wait_until(lambda: cluster.get_host(host), lambda host: host["store_failure"])["is_up"]
 
     guest.volume.wait_for_status(
-        lambda status: host not in status["replica_hosts"] and status["min_durable_copies"] >= 3,
+        lambda status: (host not in status["replica_hosts"]
+                        and (status["min_durable_copies"] or 0) >= 3),
         "the replacement")
     guest.volume.run("verify")
     guest.write()

@@ -33,10 +33,11 @@ def test_host_killed_during_a_copy_is_replaced(cluster, victim_role):
         cluster.run(f"host drain {spare_host} --wait")
         cluster.run(f"host undrain {spare_host}")
         drained_host, other_host = volume.get_remote_hosts()
-        cluster.run(f"host drain {drained_host}")
-        target = volume.wait_for_partial_copy()["host"]
-        victim = target if victim_role == "target" else other_host
-        cluster.kill(victim)
+        with cluster.serialize_copies():
+            cluster.run(f"host drain {drained_host}")
+            target = volume.wait_for_partial_copy()["host"]
+            victim = target if victim_role == "target" else other_host
+            cluster.kill(victim)
         load.wait_for_writes()
         cluster.run(f"host drain {drained_host} --wait")
         volume.wait_until_converged(excluded_host=victim)
@@ -46,9 +47,10 @@ def test_host_killed_during_a_copy_is_replaced(cluster, victim_role):
 def test_only_far_copies_die_during_relocation(cluster):
     guest = create_filled_guest(cluster, 32 * MIB)
     victims = ["host0", guest.volume.get_remote_hosts()[0]]
-    guest.connect(guest.volume.migrate(guest.volume.get_hosts_without_copy()[0]))
-    guest.volume.wait_for_partial_copy()
-    cluster.kill(*victims)
+    with cluster.serialize_copies():
+        guest.connect(guest.volume.migrate(guest.volume.get_hosts_without_copy()[0]))
+        guest.volume.wait_for_partial_copy()
+        cluster.kill(*victims)
     guest.write()
     guest.check_content()
     assert not set(victims) & set(guest.volume.wait_until_converged()["replica_hosts"])
@@ -230,16 +232,17 @@ def test_copy_keeps_its_progress_when_its_target_restarts_and_stalls(cluster):
     guest = create_filled_guest(cluster, 32 * MIB)
     guest.volume.wait_for_trimmed_spare()
     drained_host = guest.volume.get_remote_hosts()[0]
-    cluster.run(f"host drain {drained_host}")
-    host = guest.volume.wait_for_partial_copy()["host"]
-    for verb in ("kill", "pause", "kill"):
-        completeness = guest.volume.get_member(host)["completeness"]
-        cluster.kill(host) if verb == "kill" else cluster.run(f"dev pause {host}")
-        wait_until_unreachable(guest.volume, host)
-        guest.write()
-        cluster.restart(host) if verb == "kill" else cluster.run(f"dev resume {host}")
-        wait_until(lambda: guest.volume.get_member(host),
-                   lambda member: member["completeness"] > completeness)
+    with cluster.serialize_copies():
+        cluster.run(f"host drain {drained_host}")
+        host = guest.volume.wait_for_partial_copy()["host"]
+        for verb in ("kill", "pause", "kill"):
+            completeness = guest.volume.get_member(host)["completeness"]
+            cluster.kill(host) if verb == "kill" else cluster.run(f"dev pause {host}")
+            wait_until_unreachable(guest.volume, host)
+            guest.write()
+            cluster.restart(host) if verb == "kill" else cluster.run(f"dev resume {host}")
+            wait_until(lambda: guest.volume.get_member(host),
+                       lambda member: member["completeness"] > completeness)
     assert host in guest.volume.wait_until_converged(excluded_host=drained_host)["replica_hosts"]
     # The counter restarts with the daemon. At least three chunks were complete by then.
     assert guest.volume.get_member(host)["filled_bytes"] <= 21 * MIB

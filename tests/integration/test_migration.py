@@ -93,10 +93,12 @@ def test_moving_again_and_back_before_the_copy_finishes(cluster, final_index):
     route = ["host0", *volume.get_hosts_without_copy()[:2]]
     with run_load(volume.attach("host0"), "--write-rate 200") as load:
         with volume.require_three_copies():
-            for host in route[1:]:
-                load.migrate(volume, host)
-                volume.wait_for_status(lambda status: 0 < status["locality"] < 1, "a partial copy")
-            load.migrate(volume, route[final_index])
+            with cluster.serialize_copies():
+                for host in route[1:]:
+                    load.migrate(volume, host)
+                    volume.wait_for_status(lambda status: 0 < (status["locality"] or 0) < 1,
+                                           "a partial copy")
+                load.migrate(volume, route[final_index])
             status = volume.wait_until_converged()
         assert status["owner"] == route[final_index]
     for host in set(cluster.get_host_names()) - {member["host"] for member in status["members"]}:

@@ -136,6 +136,16 @@ class Cluster:
             return ""
         wait_until(get_error, lambda error: not error, "a placement leader")
 
+    @contextmanager
+    def serialize_copies(self) -> Iterator[None]:
+        """A copy transfers as many chunks at once as its rate requires at the current latency.
+
+        On a loaded machine, a few MiB/s complete all chunks of a small volume at the same moment.
+        """
+        self.run("copies limit --host-rate 1MiB")
+        yield
+        self.run("copies limit --host-rate 0")
+
     def wait_until_empty(self, name: str) -> None:
         def is_empty(host: Json) -> bool:
             return bool(host["is_up"] and host["replica_count"] == host["live_bytes"] == 0)

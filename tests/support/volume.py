@@ -115,7 +115,7 @@ def is_converged(status: Json) -> bool:
     is_local = status["owner"] is None or (
         status["owner"] in status["replica_hosts"] and status["locality"] == 1)
     return (len(copies) == len(status["replica_hosts"]) == 3 and is_local
-            and status["min_durable_copies"] >= 3
+            and (status["min_durable_copies"] or 0) >= 3
             and all(member["role"] == "full" and member["is_reachable"]
                     and member["completeness"] == 1 and member["damaged_chunk_count"] == 0
                     for member in copies))
