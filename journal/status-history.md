@@ -35,11 +35,27 @@ The queue is read by the proxy that keeps root, because it delivers the files of
 ## Cost
 
 - One fanotify group for each domain. Linux allows a user 128, so the package raises `fs.fanotify.max_user_groups` to 8192. Without a group, the domain runs, the hook warns, and its save is refused.
-- Each proxy wakes for the status changes of all domains, instead of 50 times a second.
+- Each proxy wakes for the status changes of all domains and once a second, instead of 50 times a second.
 - A stopped proxy keeps up to 16,384 replaced files in `/run`.
+
+## A file system without a free inode
+
+libvirt's `open()` then fails, so there is no event. The proxy calls `statvfs()` once a second, and reports a shortage as an incomplete version. It does so when the shortage
+ends, or before the next event: an id that is replaced during the shortage could still get into a snapshot. This is sampling again, but a sample can only add a refusal, and only after `/run` was full.
+
+These were rejected by reasoning, and not built:
+
+| Option | Reason |
+|---|---|
+| Treat a read-only file system alike | A hook that runs in another mount namespace than libvirtd, as under a sandboxed nova-compute, may see only its own mount as read-only. Every save would be refused. |
+| Probe with `O_TMPFILE` | Each probe wakes the proxies of all domains. |
+| Require that the save's version has the previous version's state and reason | A snapshot leaves `running (unpaused)`, which a domain already has after any earlier pause. |
+| Compare the image's modification time with the save's | The hook gets no image, and a copy has a new time. |
+
+No event reports a failed `open()`, and the snapshot's XML equals the save's. So what remains needs a change of libvirt, or a permanent subscription to each QEMU's events.
 
 ## What remains
 
-- A snapshot during which libvirt cannot create any status file, as without a free inode in `/run`, leaves no version; libvirt only logs that. A later save then has the snapshot's id.
+- A snapshot during which libvirt cannot create any status file leaves no version; libvirt only logs that. A later save then has the snapshot's id, unless the proxy has seen the cause (see below).
   The test `test_memory_snapshot_without_a_status_file_is_not_restored` is expected to fail. A file system without free blocks leaves an incomplete version, which is detected.
 - A save that begins before the new id has reached the XML is refused. Its XML equals the snapshot's, so nothing can accept one and refuse the other.

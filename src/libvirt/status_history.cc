@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/fanotify.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -16,6 +17,13 @@ namespace remora::libvirt {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr int kInodeCheckIntervalMs = 1000;
+
+bool lacks_free_inode(const fs::path& directory) {
+  struct statvfs usage{};
+  return statvfs(directory.c_str(), &usage) == 0 && usage.f_files != 0 && usage.f_ffree == 0;
+}
 
 // libvirt writes NAME.new, and renames it to NAME.
 bool is_version_of(const fs::path& path, const std::string& file_name) {
@@ -34,7 +42,7 @@ absl::StatusOr<StatusHistory> StatusHistory::open(const fs::path& status_path, p
                     directory.c_str()) != 0) {
     return make_errno_status("fanotify_mark of {}", directory.string());
   }
-  return StatusHistory(std::move(queue), status_path.filename(), std::move(qemu));
+  return StatusHistory(std::move(queue), status_path, std::move(qemu));
 }
 
 absl::StatusOr<std::optional<StatusVersion>> StatusHistory::read_version(
@@ -48,14 +56,22 @@ absl::StatusOr<std::optional<StatusVersion>> StatusHistory::read_version(
       std::array<pollfd, 3> descriptors{{{cancellation_descriptor, POLLIN, 0},
                                          {queue_.get(), POLLIN, 0},
                                          {qemu_.get_pidfd(), POLLIN, 0}}};
-      poll(descriptors.data(), descriptors.size(), /*timeout=*/-1);
+      // Without an inode, libvirt creates no file, so no event shows the lost versions. They are
+      // reported once the shortage has ended, because the reader's reaction must follow them.
+      bool has_lacked_inode = false;
+      do {
+        const bool lacks_inode = lacks_free_inode(status_path_.parent_path());
+        if (has_lacked_inode && !lacks_inode) break;
+        has_lacked_inode = lacks_inode;
+      } while (poll(descriptors.data(), descriptors.size(), kInodeCheckIntervalMs) == 0);
       if (descriptors[0].revents != 0) return absl::CancelledError("the reader has exited");
+      if (has_lacked_inode) return StatusVersion();
       continue;
     }
     if ((event.mask & FAN_Q_OVERFLOW) != 0) return StatusVersion();
     const FileDescriptor file(event.fd);
     const fs::path path = fs::read_symlink(fmt::format("/proc/self/fd/{}", file.get()));
-    if (!is_version_of(path, file_name_)) continue;
+    if (!is_version_of(path, status_path_.filename())) continue;
     const auto status = parse_domain_status(read_content(file, path).value_or(""));
     if (!status.ok()) return StatusVersion();
     return StatusVersion{.status = *status, .writer_pid = event.pid};

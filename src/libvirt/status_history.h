@@ -10,7 +10,7 @@
 namespace remora::libvirt {
 
 struct StatusVersion {
-  // Empty if the file is incomplete, or the queue has lost versions.
+  // Empty if the file is incomplete, or versions may be lost.
   std::optional<DomainStatus> status;
   pid_t writer_pid = 0;
 };
@@ -26,11 +26,11 @@ class StatusHistory {
   absl::StatusOr<std::optional<StatusVersion>> read_version(int cancellation_descriptor) const;
 
  private:
-  StatusHistory(FileDescriptor queue, std::string file_name, Process qemu)
-      : queue_(std::move(queue)), file_name_(std::move(file_name)), qemu_(std::move(qemu)) {}
+  StatusHistory(FileDescriptor queue, std::filesystem::path status_path, Process qemu)
+      : queue_(std::move(queue)), status_path_(std::move(status_path)), qemu_(std::move(qemu)) {}
 
   FileDescriptor queue_;
-  std::string file_name_;
+  std::filesystem::path status_path_;
   Process qemu_;
 };
 

@@ -354,7 +354,7 @@ def test_save_with_a_hung_data_device_releases_its_volumes_and_is_restored(site)
 
 
 def test_memory_snapshot_without_a_status_file_is_not_restored(site):
-    """The directory fails libvirt's open(), as a file system without free inodes does."""
+    """The directory fails libvirt's open(), and statvfs() does not show that."""
     host = site.source
     new_status_path = host.root_directory / f"run/libvirt/qemu/{DOMAIN_NAME}.xml.new"
     wait_until(lambda: subprocess.run(["mkdir", new_status_path]).returncode == 0)
