@@ -87,10 +87,7 @@ bool MemberProbe::is_goal_met() const {
   const int silent_host_count = count_member_hosts(record_, [this](const proto::Member& member) {
     return is_possible_witness(record_, member) && !has_reached(member.host());
   });
-  std::set<std::string> silent_hosts;
-  for (const std::string_view host : list_silent_hosts()) silent_hosts.emplace(host);
-  return (silent_host_count < kCopyCount || !spans_domains(host_, record_, silent_hosts)) &&
-         witness_hosts.size() >= record_.witness_quorum();
+  return silent_host_count < kCopyCount && witness_hosts.size() >= record_.witness_quorum();
 }
 
 absl::Status MemberProbe::make_timeout_error() const {

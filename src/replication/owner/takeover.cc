@@ -76,17 +76,6 @@ bool Takeover::has_enough_replies() const {
     suspect_count = std::max(suspect_count, 1);
   // With a recorded end, the replies only have to show that etcd is not outdated.
   if (is_opened_epoch_closed(record_)) suspect_count = std::min(suspect_count, 1);
-  // No commit consists only of members in one domain.
-  const MemberMask missing = links_.select([&](const MemberLink& link) {
-    return is_missing(link) ||
-           (!link.member.is_excluded() && suspect_hosts.contains(link.member.host()));
-  });
-  const MemberMask counted =
-      links_.select([](const MemberLink& link) { return !link.member.is_excluded(); });
-  if (std::ssize(missing_hosts) == kCopyCount && has_confirmed_reply &&
-      !links_.spans_domains(missing, counted)) {
-    return true;
-  }
   return std::ssize(missing_hosts) + (can_missing_member_reply ? suspect_count : 0) < missing_limit;
 }
 

@@ -55,8 +55,7 @@ bool WitnessQuorum::has_quorum(LinkPredicate has_voted) const {
     return !link.is_suspended && has_voted(link);
   });
   if (votes == remaining) return votes != 0;
-  return std::cmp_greater_equal(links_.count_hosts(votes), record_.witness_quorum()) &&
-         links_.spans_domains(votes, remaining);
+  return std::cmp_greater_equal(links_.count_hosts(votes), record_.witness_quorum());
 }
 
 bool WitnessQuorum::is_record_stored() const {
@@ -70,9 +69,7 @@ bool WitnessQuorum::is_seal(LinkPredicate has_replied) const {
   const MemberMask missing = links_.select([&](const MemberLink& link) {
     return is_possible_witness(record_, link.member) && !has_replied(link);
   });
-  const MemberMask voters = links_.select(std::bind_front(&WitnessQuorum::is_voter, this));
-  if (links_.count_hosts(missing) >= kCopyCount && (missing & find_expected_members()) != 0 &&
-      links_.spans_domains(missing, voters))
+  if (links_.count_hosts(missing) >= kCopyCount && (missing & find_expected_members()) != 0)
     return false;
   return has_quorum(has_replied);
 }
