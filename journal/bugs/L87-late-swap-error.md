@@ -11,8 +11,22 @@ the old volume. Reporting a fence that has not happened would be [L90](L90-last-
 
 **Tried and withdrawn:** refusing every swap. Tempest's `test_volume_swap`, which the manual counts as passing, needs it.
 
-**Limit:** a failure of Nova or Cinder right after the pivot of an administrator's swap still returns the instance to the old volume. The new one keeps its data.
+**Second fix.** A failure of Nova or Cinder right after the pivot of an administrator's swap still returned the instance to the old volume, because Nova's manager saves the
+block device mapping last. The driver now saves it itself, before any further call to Cinder. For the time between the pivot and that save, it first writes a record into the instance's
+metadata. While that exists, the old volume is refused with an error that names the new one. A pivot that fails and provably leaves the old disk removes the record, because Nova also pivots after a failed copy.
+
+| Option | Why not |
+|---|---|
+| Only save the mapping early | A kill of nova-compute after the pivot still loses writes. |
+| Write the record before the copy | A host's failure during the long copy would refuse an evacuation, although the old volume is current. |
+| Keep the record in the mapping's connection information | Nova replaces that in an evacuation, a resize and an unshelve. |
+| Keep it in the system metadata | No API lets an administrator remove it. |
+| Pause the guest from the pivot until the save | The pause lasts as long as any outage of the database, and a resume after a kill has the same bug. |
+| Repair the mapping at the next start | After a host's failure, nothing shows whether the pivot happened. |
+
+These were compared by reading Zed's source. A tenant can remove the record, which affects only that tenant's instance.
 
 **Cost:** that retype, which was undocumented and worked without a fault, now ends with `migration_status=error`.
 
-**Tests:** `test_migration_between_backends_is_refused_before_the_swap`, `test_swap_outlasts_an_outage_after_the_pivot`. For the limit, `test_mapping_names_the_new_volume_after_the_pivot` is expected to fail.
+**Tests:** `test_migration_between_backends_is_refused_before_the_swap`, `test_swap_outlasts_an_outage_after_the_pivot`. For the second fix, `test_mapping_names_the_new_volume_after_the_pivot`,
+`test_old_volume_is_refused_if_nova_exits_after_the_pivot` and the two after it, on mocks, and `scripts/demo-openstack.sh --swap` on the real services.

@@ -7,6 +7,7 @@ from pathlib import Path
 from tests.openstack.cloud import run_cloud
 from tests.openstack.sandbox import enter_sandbox
 from tests.openstack.scenario import report_duration, run_scenario
+from tests.openstack.swap_scenario import run_swap_scenario
 from tests.openstack.tempest import DEFAULT_REGEX, run_tempest
 from tests.qemu.machine import FRONTENDS
 from tests.support.cluster import REPOSITORY_DIRECTORY
@@ -18,6 +19,8 @@ def run_demo() -> None:
                         help="of every volume")
     parser.add_argument("--tempest", nargs="?", const=DEFAULT_REGEX, metavar="REGEX",
                         help="run Tempest's volume tests, or the matching ones, instead")
+    parser.add_argument("--swap", action="store_true",
+                        help="swap NBD volumes while Nova and Cinder fail, instead")
     parser.add_argument("--logs", type=Path, metavar="DIR",
                         default=REPOSITORY_DIRECTORY / "build/openstack-logs",
                         help="gets a new directory with each service's log")
@@ -30,6 +33,8 @@ def run_demo() -> None:
           run_cloud(directory, log_directory, arguments.frontend) as cloud):
         if arguments.tempest:
             run_tempest(cloud, arguments.tempest, arguments.frontend)
+        elif arguments.swap:
+            run_swap_scenario(cloud)
         else:
             run_scenario(cloud, arguments.frontend)
 

@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import cast
 
 from tests.openstack.api import Api
 from tests.openstack.sandbox import PACKAGE_DIRECTORY
@@ -42,6 +44,18 @@ class Services:
             name or f"{service}-{module}", *prefix, "/usr/bin/python3", "-c",
             f"from {service}.cmd.{module} import main; main()",
             "--config-file", self.get_config_path(service), *options)
+
+    def signal_process(self, name: str, signal_number: int) -> None:
+        """Signals the children of a supervisor: Cinder's launcher, or `nsenter`."""
+        process_id = self._processes[name].pid
+        for child_id in Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split():
+            os.kill(int(child_id), signal_number)
+
+    def restart_compute_service(self, host: str) -> None:
+        name = f"nova-{host}"
+        self.signal_process(name, signal.SIGKILL)
+        self._processes[name].wait()
+        self.start_process(name, *cast(list[str], self._processes[name].args))
 
     def check_processes(self) -> None:
         for name, process in list(self._processes.items()):

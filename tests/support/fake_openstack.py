@@ -1,5 +1,6 @@
 """Imports the drivers without OpenStack, on mocks that follow Zed's manager and database."""
 
+import copy
 import importlib
 import sys
 import uuid
@@ -37,6 +38,11 @@ class ProcessExecutionError(Exception):
     stderr = "the placement service is unavailable"
 
 
+class InvalidVolume(Exception):
+    def __init__(self, reason: str) -> None:
+        super().__init__(reason)
+
+
 class NovaBaseVolumeDriver:
     def __init__(self, host: Any, is_block_dev: bool) -> None:
         self.host = host
@@ -44,6 +50,7 @@ class NovaBaseVolumeDriver:
 
 class NovaBaseDriver:
     volume_driver: Any = MagicMock()
+    guest: Any
 
     def get_volume_connector(self, instance: Any) -> Json:
         return {}
@@ -51,12 +58,25 @@ class NovaBaseDriver:
     def _get_guest_cpu_config(self, flavor: Any, image_meta: Any, numa: Any, topology: Any) -> Any:
         return SimpleNamespace(numa=numa)
 
+    def _connect_volume(self, context: Any, connection_info: Json, instance: Any) -> None:
+        pass
+
+    def _soft_reboot(self, instance: Any) -> bool:
+        return True
+
+    def _swap_volume(self, guest: Any, disk_name: str) -> None:
+        device = guest.get_block_device(disk_name)
+        device.abort_job()
+        device.copy()
+        device.abort_job(pivot=True)
+
     def _disconnect_volume(self, context: Any, connection_info: Json, instance: Any) -> None:
         self.volume_driver.disconnect_volume(connection_info, instance)
 
     def swap_volume(self, context: Any, old_connection_info: Json, new_connection_info: Json,
                     instance: Any, mountpoint: str, resize_to: int) -> None:
-        self._disconnect_volume(context, old_connection_info, instance)  # After the pivot.
+        self._swap_volume(copy.copy(self.guest), mountpoint)
+        self._disconnect_volume(context, old_connection_info, instance)
 
     def rebuild(self, **options: Any) -> None:
         raise NotImplementedError
@@ -67,6 +87,8 @@ def import_driver(module_name: str) -> Any:
     packages = {name: MagicMock() for name in PACKAGE_NAMES}
     packages["cinder"].exception.VolumeIsBusy = VolumeIsBusy
     packages["cinder"].coordination.COORDINATOR.get_lock = nullcontext
+    packages["nova"].exception.InvalidVolume = InvalidVolume
+    packages["nova"].exception.InstanceNotFound = packages["nova"].exception.BDMNotFound = KeyError
     packages["oslo_concurrency"].lockutils.lock = nullcontext
     packages["oslo_concurrency"].processutils.ProcessExecutionError = ProcessExecutionError
     packages["cinder.volume"].driver.VolumeDriver = CinderBaseDriver

@@ -7,7 +7,8 @@ and announces a hot-plug to remora. It makes no decision about ownership.
 import json
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import PurePath
 from typing import Any
 
@@ -28,6 +29,9 @@ from remora_openstack.cli import Json
 LOG = log.getLogger(__name__)
 LINK_DIRECTORY = PurePath("/run/remora-libvirt")
 SWAPPED_KEY = "remora_is_swapped"  # In the connection information of a swap's old volume.
+# With the old volume's id, a key of the instance's metadata, whose value is the new volume's id. It
+# exists from before a swap's pivot until the block device mapping names the new volume.
+PIVOT_KEY_PREFIX = "remora_pivot_"
 RETRY_DELAY_S = 5
 
 CONF.register_opts([
@@ -94,25 +98,64 @@ def list_remora_sockets(guest: Any) -> list[PurePath]:
     return [PurePath(disk.remora_socket) for disk in guest.get_all_disks() if disk.remora_socket]
 
 
-def delete_other_attachments(context: Any, instance: Any, mapping: Any) -> None:
-    """Deletes the instance's attachments of the volume, except that of the block device mapping."""
+def list_attachments(context: Any, instance: Any, volume_id: str) -> list[Any]:
     # Later API versions reject `all_tenants` from a user who is no administrator.
     client = cinder.cinderclient(context, "3.27", skip_version_check=True)
-    for attachment in client.attachments.list(
-            search_opts={"volume_id": mapping.volume_id, "all_tenants": True}):
-        if (attachment.volume_id == mapping.volume_id and attachment.instance == instance.uuid
-                and attachment.id != mapping.attachment_id):
+    attachments = client.attachments.list(search_opts={"volume_id": volume_id, "all_tenants": True})
+    return [attachment for attachment in attachments
+            if attachment.volume_id == volume_id and attachment.instance == instance.uuid]
+
+
+def delete_other_attachments(context: Any, instance: Any, mapping: Any) -> None:
+    """Deletes the instance's attachments of the volume, except that of the block device mapping."""
+    for attachment in list_attachments(context, instance, mapping.volume_id):
+        if attachment.id != mapping.attachment_id:
             cinder.API().attachment_delete(context, attachment.id)
 
 
-def delete_attachment_with_retries(context: Any, attachment_id: str) -> None:
+def call_with_retries(function: Callable[..., None], *arguments: Any) -> None:
     while True:
         try:
-            cinder.API().attachment_delete(context, attachment_id)
+            function(*arguments)
             return
-        except Exception as error:
-            LOG.warning("Repeating the deletion of attachment %s: %s", attachment_id, error)
+        except (exception.InstanceNotFound, exception.BDMNotFound):
+            raise
+        except Exception:
+            LOG.warning("Repeating a step of a volume swap", exc_info=True)
         time.sleep(RETRY_DELAY_S)
+
+
+def save_pivot_record(context: Any, instance_uuid: str, key: str, volume_id: str | None) -> None:
+    """`volume_id=None` removes the record."""
+    # A save replaces all metadata, which the user may have changed during the copy.
+    instance = objects.Instance.get_by_uuid(context, instance_uuid, expected_attrs=["metadata"])
+    instance.metadata.pop(key, None)
+    if volume_id:
+        instance.metadata[key] = volume_id
+    instance.save()
+
+
+def check_no_pivot_record(instance: Any, key_prefix: str) -> None:
+    for key, new_volume_id in instance.metadata.items():
+        if key.startswith(key_prefix):
+            raise exception.InvalidVolume(reason=(
+                f"a swap from volume {key.removeprefix(PIVOT_KEY_PREFIX)} has not finished, and "
+                f"the latest writes may be only on volume {new_volume_id}; attach that volume "
+                f"instead, or remove the server's property {key} to use the old one"))
+
+
+def pivot_disk(guest: Any, disk_name: str, pivot: Callable[[], None],
+               save_record: Callable[[bool], None]) -> None:
+    old_socket = guest.get_disk(disk_name).remora_socket
+    save_record(True)
+    try:
+        pivot()
+    except Exception:
+        # Nova also pivots after a failed copy. Any other error may follow the switch of disks.
+        disk = guest.get_disk(disk_name)
+        if disk and disk.remora_socket == old_socket and not disk.mirror:
+            save_record(False)
+        raise
 
 
 class RemoraVolumeDriver(volume.LibvirtBaseVolumeDriver):
@@ -160,6 +203,11 @@ class MemfdBacking(config.LibvirtConfigGuestMemoryBacking):
 
 
 class RemoraComputeDriver(driver.LibvirtDriver):
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        # By the UUID of each instance with a running swap. Nova runs one at a time for an instance.
+        self._pivot_recorders: dict[str, Callable[[bool], None]] = {}
+
     def init_host(self, host: str) -> None:
         """A hot-plug's monitor process belongs to this service, whose restart may end it."""
         super().init_host(host)
@@ -195,24 +243,70 @@ class RemoraComputeDriver(driver.LibvirtDriver):
         raise NotImplementedError  # Nova then runs its own rebuild.
 
     def swap_volume(self, context: Any, old_connection_info: Json, new_connection_info: Json,
-                    instance: Any, *arguments: Any, **options: Any) -> None:
+                    instance: Any, mountpoint: str, resize_to: int) -> None:
         """After the guest has switched disks, Nova takes any error for a failed swap, and returns
         to the old volume, which lacks the latest writes. In a migration, Cinder then also deletes
         the new volume."""
         types = [info["driver_volume_type"] for info in (old_connection_info, new_connection_info)]
         volume_id = block_device.get_volume_id(old_connection_info)
-        if ("remora" in types
-                and cinder.API().get(context, volume_id).get("migration_status") == "migrating"):
+        key = f"{PIVOT_KEY_PREFIX}{volume_id}"
+        check_no_pivot_record(instance, key)
+        if "remora" not in types:
+            super().swap_volume(context, old_connection_info, new_connection_info, instance,
+                                mountpoint, resize_to)
+            return
+        if cinder.API().get(context, volume_id).get("migration_status") == "migrating":
             raise NotImplementedError("remora does not support migration between backends")
-        attachment_id = objects.BlockDeviceMapping.get_by_volume_and_instance(
-            context, volume_id, instance.uuid).attachment_id if types[0] == "remora" else None
+        mapping = objects.BlockDeviceMapping.get_by_volume_and_instance(
+            context, volume_id, instance.uuid)
+        attachment_id = mapping.attachment_id
+        new_volume_id = block_device.get_volume_id(new_connection_info)
+        new_attachment_id = attachment_id and next(
+            (attachment.id for attachment in list_attachments(context, instance, new_volume_id)
+             if attachment.status == "attaching"), None)
         swapped_info = {**old_connection_info, SWAPPED_KEY: True}
-        super().swap_volume(context, swapped_info, new_connection_info, instance, *arguments,
-                            **options)
-        if attachment_id:
+
+        def save_record(is_present: bool) -> None:
+            call_with_retries(save_pivot_record, context, instance.uuid, key,
+                              new_volume_id if is_present else None)
+        self._pivot_recorders[instance.uuid] = save_record
+        try:
+            super().swap_volume(context, swapped_info, new_connection_info, instance, mountpoint,
+                                resize_to)
+        finally:
+            del self._pivot_recorders[instance.uuid]
+        # Nova's manager saves these values only after further calls to Cinder.
+        mapping.update({"volume_id": new_volume_id, "attachment_id": new_attachment_id,
+                        "connection_info": json.dumps(new_connection_info), "snapshot_id": None,
+                        "source_type": "volume", "volume_size": resize_to or mapping.volume_size})
+        call_with_retries(mapping.save)
+        save_record(False)
+        if attachment_id and types[0] == "remora":
             # Nova's own deletion has few retries, and ignores an attachment that is gone.
-            delete_attachment_with_retries(context, attachment_id)
+            call_with_retries(cinder.API().attachment_delete, context, attachment_id)
             self._disconnect_volume(context, swapped_info, instance)  # The first may have failed.
+
+    def _swap_volume(self, guest: Any, disk_name: str, *arguments: Any) -> None:
+        """Nova has no extension point between the copy and the pivot. `guest` is not shared."""
+        if save_record := self._pivot_recorders.get(guest.uuid):
+            device = guest.get_block_device(disk_name)
+            abort_job = device.abort_job
+            device.abort_job = lambda pivot=False: pivot_disk(
+                guest, disk_name, partial(abort_job, pivot=True),
+                save_record) if pivot else abort_job()
+            guest.get_block_device = lambda _: device
+        super()._swap_volume(guest, disk_name, *arguments)
+
+    def _connect_volume(self, context: Any, connection_info: Json, instance: Any, *arguments: Any,
+                        **options: Any) -> None:
+        check_no_pivot_record(
+            instance, f"{PIVOT_KEY_PREFIX}{block_device.get_volume_id(connection_info)}")
+        super()._connect_volume(context, connection_info, instance, *arguments, **options)
+
+    def _soft_reboot(self, instance: Any) -> Any:
+        """It connects no volume, and a failed swap restores the domain's old definition."""
+        check_no_pivot_record(instance, PIVOT_KEY_PREFIX)
+        return super()._soft_reboot(instance)
 
     def extend_volume(self, context: Any, connection_info: Json, instance: Any,
                       requested_size: int) -> None:
