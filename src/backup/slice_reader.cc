@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
+#include "replication/record/record_changes.h"
 
 namespace remora::backup {
 namespace {
@@ -21,6 +22,24 @@ constexpr Duration kBacklogDelay = 2ms;
 SliceReader::SliceReader(ExportContext& context, Listener& listener)
     : context_(context), listener_(listener) {
   while (cursors_.size() < kCursorCount) cursors_.emplace_back(context.loop);
+}
+
+absl::Status SliceReader::set_sources(const proto::VolumeSources& sources) {
+  record_ = sources.record();
+  for (const proto::RetainedReplica& replica : sources.retained_replicas()) {
+    if (replica.truncated_epoch() == 0) continue;
+    const ReplicaId id(replica.member().replica_id());
+    if (accepted_replica_ids_.contains(id.value())) {
+      return absl::FailedPreconditionError(fmt::format(
+          "host {} has reported lost writes of volume '{}' during the export, so the image may "
+          "have blocks that the volume lacks; repeat the export",
+          replica.member().host(), record_.name()));
+    }
+    if (metadata::find_member(record_, id) != nullptr) remove_member(record_, id);
+  }
+  for (const proto::Member& member : record_.members())
+    accepted_replica_ids_.insert(member.replica_id());
+  return absl::OkStatus();
 }
 
 void SliceReader::read_range(BlockSet::Interval range, Sequence known_through,

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "backup/export_context.h"
 #include "base/interval_set.h"
+#include "proto/backup.pb.h"
 #include "replication/protocol/slice_merger.h"
 
 namespace remora::backup {
@@ -26,7 +28,9 @@ class SliceReader {
 
   SliceReader(ExportContext& context, Listener& listener);
 
-  void set_record(const proto::VolumeRecord& record) { record_ = record; }
+  // Omits each member with lost writes, whose versions the volume has reused. Fails if an earlier
+  // call has accepted such a member, which may have supplied slices since.
+  absl::Status set_sources(const proto::VolumeSources& sources);
   // Reads the blocks of the non-empty `range` whose version is above `known_through`. One call runs
   // at a time.
   void read_range(BlockSet::Interval range, Sequence known_through, Callback<void()> done);
@@ -68,6 +72,7 @@ class SliceReader {
   ExportContext& context_;
   Listener& listener_;
   proto::VolumeRecord record_;
+  std::set<uint64_t> accepted_replica_ids_;
   std::map<uint64_t, Source> sources_;  // By replica id.
   std::deque<Cursor> cursors_;
 

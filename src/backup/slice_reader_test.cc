@@ -16,7 +16,7 @@ class SliceReaderTest : public rpc::RpcFixture, public SliceReader::Listener {
   SliceReaderTest() {
     server->add_handler(rpc::kFill, std::bind_front(&SliceReaderTest::serve_slice, this));
     context.addresses["host1"] = listener->get_address();
-    proto::VolumeRecord record;
+    proto::VolumeRecord& record = *sources.mutable_record();
     record.set_size_bytes(kEndBlock.value() * kBlockBytes);
     for (uint64_t replica_id = 1; replica_id <= kCopyCount; ++replica_id) {
       proto::Member& member = *record.add_members();
@@ -24,10 +24,16 @@ class SliceReaderTest : public rpc::RpcFixture, public SliceReader::Listener {
       member.set_host("host1");
       member.set_role(proto::ROLE_FULL);
     }
-    reader.set_record(record);
+  }
+
+  void report_lost_writes(int member_index) {
+    proto::RetainedReplica& replica = *sources.add_retained_replicas();
+    *replica.mutable_member() = sources.record().members(member_index);
+    replica.set_truncated_epoch(1);
   }
 
   void serve_slice(const proto::FillRequest& request, rpc::Responder responder) {
+    requested_replica_ids.insert(request.source().replica_id());
     BlockSet blocks(BlockIndex(request.first_block()), BlockIndex(request.end_block()));
     blocks.intersect(damaged_blocks[request.source().replica_id()]);
     if (!blocks.empty()) return responder.fail(absl::DataLossError("a block is damaged"));
@@ -44,6 +50,7 @@ class SliceReaderTest : public rpc::RpcFixture, public SliceReader::Listener {
   void handle_missing_sources() override {}
 
   bool read_volume() {
+    EXPECT_TRUE(reader.set_sources(sources).ok());
     client_process.post(
         0s, [this] { reader.read_range({{}, kEndBlock}, {}, [this] { is_complete = true; }); });
     const Instant deadline = client_process.get_time() + 30s;
@@ -55,6 +62,8 @@ class SliceReaderTest : public rpc::RpcFixture, public SliceReader::Listener {
   ExportContext context{client_process, client_network, {}};
   SliceReader reader{context, *this};
   std::map<uint64_t, BlockSet> damaged_blocks;  // By replica id.
+  proto::VolumeSources sources;
+  std::set<uint64_t> requested_replica_ids;
   BlockSet received_blocks;
   bool is_complete = false;
 };
@@ -74,6 +83,20 @@ TEST_F(SliceReaderTest, NamesTheBlockThatHasNoIntactCopy) {
   EXPECT_FALSE(read_volume());
   EXPECT_THAT(context.stall_cause,
               testing::HasSubstr(fmt::format("cannot read block {} ", kDamagedBlock)));
+}
+
+TEST_F(SliceReaderTest, SkipsAMemberWithLostWrites) {
+  report_lost_writes(1);
+  EXPECT_TRUE(read_volume());
+  EXPECT_THAT(requested_replica_ids, testing::ElementsAre(1, 3));
+  EXPECT_TRUE(reader.set_sources(sources).ok());
+}
+
+TEST_F(SliceReaderTest, FailsIfASourceReportsLostWritesLater) {
+  EXPECT_TRUE(read_volume());
+  report_lost_writes(1);
+  EXPECT_THAT(std::string(reader.set_sources(sources).message()),
+              testing::HasSubstr("repeat the export"));
 }
 
 }  // namespace

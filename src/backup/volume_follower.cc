@@ -44,9 +44,9 @@ void VolumeFollower::read_record(ResultCallback<proto::VolumeRecord> done) {
         } else if (status.ok() && sources->record().is_importing()) {
           status = make_importing_error(target_.volume_name);
         }
+        if (status.ok()) status = slices_.set_sources(*sources);
         if (!status.ok()) return context_.fatal_error.Update(status);
         for (const auto& host : sources->hosts()) context_.addresses[host.name()] = host.address();
-        slices_.set_record(sources->record());
         done(sources->record());
       };
   context_.find_sources(target_.volume_name, lifetime_.guard(std::move(handle_sources)));
