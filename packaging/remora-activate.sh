@@ -53,6 +53,13 @@ if [ "$*" != --force ] && [ -e "$root/usr/bin/remora.staged" ]; then
   check_cluster || [ $? -eq 2 ]
 fi
 
+# The new daemons refuse the processes that repeat these releases. Later marks may be of the new hook.
+pending_volumes=''
+if [ -e "$root/usr/bin/remora.staged" ] && [ -d "$root/run/remora-libvirt" ]; then
+  pending_volumes=$(find "$root/run/remora-libvirt" -maxdepth 1 -name '.release-*' |
+    sed 's|.*/\.release-||')
+fi
+
 for path in $(LC_ALL=C dpkg-divert --list remora-staged | cut -d ' ' -f 3); do
   # PATH.staged outlives its diversion, so it is absent only if the new version has no such file.
   if [ -e "$root$path.staged" ]; then
@@ -69,6 +76,11 @@ if [ -d "$root/run/systemd/system" ]; then
   systemctl try-restart remora-placement.service remora-node.service
 else
   echo "systemd is not running: send SIGHUP to 'remora node', and restart 'remora placement'" >&2
+fi
+
+if [ -n "$pending_volumes" ]; then
+  echo "$pending_volumes" | "$root/usr/bin/remora" libvirt-hook resume-releases ||
+    echo "these volumes of stopped domains may stay attached: $pending_volumes" >&2
 fi
 
 # Records the domains that started before 0.4.0 in their volumes, and reserves their sockets.

@@ -48,7 +48,8 @@ void add_libvirt_hook_command(CLI::App& app, CommonArguments& common, LibvirtHoo
       [&] { return run_hook(common.get_directory_or_default(), hook); });
   command.add_option("OPERATION", hook.operation, "The hook's operation; the XML is on stdin")
       ->type_name("")
-      ->check(CLI::IsMember({"migrate", "restore", "prepare", "started", "release", "record"}))
+      ->check(CLI::IsMember(
+          {"migrate", "restore", "prepare", "started", "release", "record", "resume-releases"}))
       ->required();
   add_libvirt_directory_options(command, hook);
   add_parsed_option(command, "--start-timeout", "SECONDS", hook.start_timeout, parse_seconds,

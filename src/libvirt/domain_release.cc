@@ -5,6 +5,7 @@
 
 #include "base/status_macros.h"
 #include "libvirt/background_process.h"
+#include "libvirt/domain_attachment.h"
 
 namespace remora::libvirt {
 namespace {
@@ -48,6 +49,15 @@ absl::Status release_pending_volumes(GuestExit& guest_exit, const LibvirtLinks& 
   return absl::OkStatus();
 }
 
+absl::Status start_background_release(GuestExit& guest_exit, const LibvirtLinks& links,
+                                      const std::set<std::string>& volumes) {
+  return start_background_process([&] {
+    do {
+      std::this_thread::sleep_for(kBackgroundRetryInterval);
+    } while (!release_pending_volumes(guest_exit, links, volumes).ok());
+  });
+}
+
 }  // namespace
 
 absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& links,
@@ -63,12 +73,25 @@ absl::Status release_claimed_volumes(GuestExit guest_exit, const LibvirtLinks& l
     links.remove_claim(volume);
   }
   if (status.ok()) return status;
-  status.Update(start_background_process([&] {
-    do {
-      std::this_thread::sleep_for(kBackgroundRetryInterval);
-    } while (!release_pending_volumes(guest_exit, links, volumes).ok());
-  }));
+  status.Update(start_background_release(guest_exit, links, volumes));
   return status;
+}
+
+absl::Status resume_pending_releases(const std::filesystem::path& cluster_directory,
+                                     const std::filesystem::path& link_directory,
+                                     const std::set<std::string>& volumes) {
+  REMORA_ASSIGN_OR_RETURN(const std::string host, load_host_name(cluster_directory));
+  LibvirtLinks links(link_directory, /*domain_uuid=*/"", /*pid_path=*/"");
+  std::map<std::string, std::set<std::string>> volumes_by_release_id;
+  for (const std::string& volume : volumes)
+    volumes_by_release_id[links.read_release_id(volume)].insert(volume);
+  volumes_by_release_id.erase("");
+  for (const auto& [release_id, domain_volumes] : volumes_by_release_id) {
+    links.set_release_id(release_id);
+    GuestExit guest_exit(cluster_directory, host, /*domain_uuid=*/"");
+    REMORA_RETURN_IF_ERROR(start_background_release(guest_exit, links, domain_volumes));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status release_unplugged_volume(GuestExit guest_exit, const LibvirtLinks& links,

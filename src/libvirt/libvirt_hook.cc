@@ -283,6 +283,12 @@ absl::StatusOr<std::string> run_libvirt_hook(const fs::path& cluster_directory,
     REMORA_ASSIGN_OR_RETURN(proxies, start_proxies(arguments.pid_directory));
   }
   REMORA_RETURN_IF_ERROR(change_to_daemon_user(cluster_directory, arguments.link_directory));
+  if (arguments.operation == "resume-releases") {
+    const std::set<std::string> volumes(std::istream_iterator<std::string>(std::cin), {});
+    REMORA_RETURN_IF_ERROR(
+        resume_pending_releases(cluster_directory, arguments.link_directory, volumes));
+    return "";
+  }
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   REMORA_ASSIGN_OR_RETURN(const auto domain, parse_libvirt_domain(xml, arguments.link_directory));
   const std::string pid_path = get_pid_path(arguments.pid_directory, domain.name);

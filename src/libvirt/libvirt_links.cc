@@ -220,9 +220,12 @@ absl::Status LibvirtLinks::mark_pending_release(const std::string& volume) const
 
 std::optional<FileDescriptor> LibvirtLinks::lock_pending_release(const std::string& volume) const {
   auto lock = lock_file(get_release_path(volume));
-  if (!lock.ok() || read_file(get_release_path(volume)).value_or("") != release_id_)
-    return std::nullopt;
+  if (!lock.ok() || read_release_id(volume) != release_id_) return std::nullopt;
   return *std::move(lock);
+}
+
+std::string LibvirtLinks::read_release_id(const std::string& volume) const {
+  return read_file(get_release_path(volume)).value_or("");
 }
 
 void LibvirtLinks::remove_pending_release(const std::string& volume) const {

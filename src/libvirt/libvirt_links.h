@@ -88,6 +88,10 @@ class LibvirtLinks {
   // Returns nothing unless the volume still has the mark that this object made.
   std::optional<FileDescriptor> lock_pending_release(const std::string& volume) const;
   void remove_pending_release(const std::string& volume) const;
+  // The marks of one release have the same id. It is empty if the volume has no mark.
+  std::string read_release_id(const std::string& volume) const;
+  // Makes this object treat the marks with `id` as its own.
+  void set_release_id(std::string id) { release_id_ = std::move(id); }
 
   // See snapshot_watcher.h. The id is zero unless it was set.
   absl::Status set_memory_snapshot_id(uint64_t id) const;

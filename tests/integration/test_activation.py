@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pytest
+
 from tests.support.cluster import REPOSITORY_DIRECTORY
 from tests.support.known_bugs import expect_bug
 
@@ -62,13 +64,17 @@ def test_check_fails_while_owners_keep_changing_beside_a_host_that_is_down(tmp_p
     assert result.returncode == 1 and "keep changing their owners" in result.stderr
 
 
-def test_activation_finishes_a_release_that_the_previous_version_has_left_pending(tmp_path):
+@pytest.mark.parametrize("is_staged", [False, True])
+def test_activation_finishes_a_release_that_the_previous_version_has_left_pending(tmp_path,
+                                                                                  is_staged):
     mark = tmp_path / "run/remora-libvirt/.release-db"
     mark.parent.mkdir(parents=True)
     mark.touch()
-    result = run_activation(tmp_path, MOCKS | {"virsh": "", "remora": 'echo "$@"'})
-    with expect_bug("K10"):
-        assert result.stdout.splitlines() != ["--version"]
+    remora_mock = '[ "$1" != libvirt-hook ] || echo "$2" $(cat)'
+    mocks = MOCKS | {"virsh": "", "remora": remora_mock}
+    if is_staged:
+        mocks["remora.staged"] = remora_mock
+    assert run_activation(tmp_path, mocks).stdout.split() == ["resume-releases", "db"] * is_staged
 
 
 def test_activation_refuses_an_epoch_that_begins_between_the_check_and_the_switch(tmp_path):
