@@ -25,4 +25,6 @@ The record now also has `upgraded_attachment_id`, which 0.5.0 preserves as an un
 ## K31 stays open
 
 A killed background process has no small fix. The usual cause, the end of its control group, would kill a supervisor in that group too. The daemon cannot start
-a replacement, because that needs root. A unit of its own for each domain would be a new service. Meanwhile each effect is a refusal or a wait, which `remora-activate` ends.
+a replacement, because that needs root. libvirt runs no hook on the source of a migration or before a save, so none of remora's code runs there as root between the kill and its effect.
+No change of the hook or the daemon can thus pass `test_domain_migrates_after_its_monitor_was_killed`. A migration could proceed without the monitor only by guessing whether its source has resumed.
+A fix needs a new service with root privileges, which was not built. Meanwhile each effect is a refusal or a wait, which `remora-activate` ends.

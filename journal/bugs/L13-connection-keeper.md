@@ -42,3 +42,16 @@ kill the keeper with the daemon. Both remaining cases are expected failures in `
 `test_memory_is_correct_if_a_supervised_daemon_is_killed_with_its_keeper`, `test_control_message_crashes.py`.
 
 **More tests:** `ResetGuestIsRefusedAfterARestartOfTheDestination`, `StopLogsAUsedRingWhoseServerWasKilledBeforeLoggingIt`.
+
+## Why the rest has no fix in remora
+
+It needs the end of every process that holds the connection, during a migration. QEMU then discards the dirty log and continues.
+
+- **The source** has no process left that could answer QEMU or cancel the migration. A further holder only adds one to the processes that must end.
+- **The destination** can stop the guest only by withholding a reply. QEMU sends no ring start for a guest without an active driver, and nothing to a disconnected daemon.
+- **A guest that resets the device first** (`ResetGuestWithoutARequestIsRefused`) presents empty rings and no in-flight region, after one read of the configuration. A cold boot presents the same, and so does
+  a correctly migrated guest that loads its driver late. A rule that refuses one refuses all three.
+- **libvirt's hook** cannot tell this source from one whose keeper has kept the log, since neither has a daemon to ask. Killing every guest that arrives from a host without a daemon would end
+  the migrations that are correct today, and would still race with the guest's first instructions.
+
+QEMU would have to fail a migration whose backend disconnects while it logs. This is an argument; nothing was built for it.

@@ -26,6 +26,17 @@ and the planner's `CopyIntoADomainWithTwoMembers*`. The mutations are in `domain
 A loss of the domain in that time loses no write, but the takeover waits for the domain or a salvage.
 
 The expected failure `TakeoverSurvivesTheLossOfADomainDuringAMove` shows it. The data is safe without those three, but they are a quorum of witnesses, and
-may have stored a later record. So a fix must also change the witnesses' quorum, which owners of 0.5.0 do not obey. It has not been built.
+may have stored a later record. So a fix must also change the witnesses' quorum, which owners of 0.5.0 do not obey.
+
+**Tried and reverted:** the commit `replication: let a takeover proceed without the three members of one domain (L80)`. A probe and a seal may miss three hosts of one domain, and a quorum of witnesses needs two domains.
+
+| Owner's commit rule | Result in the simulator |
+|---|---|
+| Today's | That test passes, and so do 3,000 random seeds. |
+| That of 0.5.0 | The cut-off domain acknowledges a write and fails. The takeover then ends the epoch before that write, in 3 of 3 seeds. Without the change, it waits and keeps the write. |
+
+The second row is that commit's `TakeoverWithoutADomainKeepsEachAcknowledgedWrite`, with the domain condition removed from `can_commit()` and from the checker of acknowledgements.
+The surviving members have the same state in both rows, and the record does not say which rule the epoch's owner had. So during a rolling upgrade the change turns a wait into a lost write.
+A safe version needs a stored proof of that rule for each epoch, in the record and on the witnesses, and the same rule in the proofs of a recovery.
 
 A takeover that reaches only one domain [adopts writes](../commit-across-domains.md) that no other has. `TakeoverAdoptsNoWriteThatOnlyOneDomainHas` is the expected failure.

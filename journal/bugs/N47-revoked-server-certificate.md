@@ -23,3 +23,7 @@ The remainder is part of the contract: see the [review of the limits](../contrac
 **Short-lived proofs** were proposed again by a model reviewer, and not built. The authority's key is offline, so the signers would be hosts. A client cannot tell a revoked
 host's signature either, so it needs several, and a placement service that reaches fewer hosts could then not even answer `status`. Clients would also have to accept a server of 0.5.0, which sends no proof, and
 a revoked server can claim to be one. The expected failure `test_client_without_an_update_refuses_a_revoked_server_certificate` shows the bug.
+
+**Why no fix keeps compatibility with 0.5.0.** Take a client with an unchanged directory, and two clusters. In the first, the server's key is valid, the server runs 0.5.0, and the client reaches only that server, which is
+all that `volume list` requires today. In the second, the key is revoked, and its holder sends the same bytes. The client has the same files, clock and input in both, so it accepts both or neither.
+It must accept the first. Any fix therefore makes commands depend on a second party or on a proof that 0.5.0 lacks, and refuses clients that work today.
