@@ -78,6 +78,7 @@ def test_thin_volume_is_salvaged_and_deleted_after_the_loss_of_three_members(clu
               for index, offset in enumerate(range(5 * GIB - BLOCK_BYTES, 500 * GIB, 5 * GIB))}
     for offset, data in blocks.items():
         handle.pwrite(data, offset)
+    volume.wait_for_complete_copies()
     hosts = cluster.get_host_names()
     cluster.kill(*hosts)
     for host in hosts[1:]:

@@ -17,6 +17,7 @@ pytestmark = pytest.mark.cluster(nodes=4, capacity="128MiB", preallocate="")
 def volume(cluster):
     result = Volume(cluster, "db", 4 * MIB)
     connect_nbd(result.attach("host0")).pwrite(SECRET, 0)
+    result.wait_for_complete_copies()
     result.run("detach")
     return result
 

@@ -1,0 +1,11 @@
+# Races in the integration tests, `test_n*` to `test_z*`
+
+A model ran these files in shuffled loops at load averages of 200 to 380 on 32 cores. Some passes also delayed CLI commands by up to 1.5 s,
+stopped random daemons for up to 0.45 s, or hung one host's log for 1.5 s from each attach.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_names_stay_text_and_an_outage_is_visible` | A bug of the product: [G248](bugs/G248-late-http-request.md). | The product. |
+| Two tests of `test_store_erasure.py`, and `test_thin_volume_is_salvaged_and_deleted_after_the_loss_of_three_members` | They need the data on host0, but a write commits on any three members. All three failed when host0's log hung during the attach. | They wait for complete copies. |
+| `test_resize_during_a_copy_a_prepared_migration_and_an_outage` | From reading: the copy was partial for only 2 s, or never if the spare still held the writes. | It waits for the spare's trim, and a limit keeps the copy partial for 8 s. |
+| `test_spare_leaves_space_in_its_store` | From reading: its wait raised `TypeError` on a status without a wait reason. | It continues to wait. |
