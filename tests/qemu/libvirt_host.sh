@@ -19,6 +19,7 @@ mkdir /run/etc /run/etc_work /var/lib/guest
 mount -t overlay -o lowerdir=/etc,upperdir=/run/etc,workdir=/run/etc_work overlay /etc
 mount --bind -o ro "$repository/build/guest" /var/lib/guest
 hostname "$host_name"
+echo "127.0.0.1 $host_name" >>/etc/hosts # Otherwise libvirtd asks the DNS server for its own name.
 
 rm -rf /etc/libvirt /etc/remora
 ln -s "$cluster_directory" /etc/remora
