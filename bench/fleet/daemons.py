@@ -38,7 +38,7 @@ class Daemon:
         try:
             pid = int(self.config_path.with_suffix(".pid").read_text())
             return pid if Path(f"/proc/{pid}/fd/2").samefile(self.log_path) else None
-        except OSError:
+        except (OSError, ValueError):  # A power cut can leave the file empty.
             return None
 
     def start_process(self, remora_path: Path) -> None:
