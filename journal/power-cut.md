@@ -63,5 +63,5 @@ After A and B I took the collapse for removed. A slower link then showed D, and 
 
 ## Not measured
 
-Neither 600 nor 1,800 real hosts were run again, so the target of 60 s is unverified. One member has no elections, so the leader changes of the real run were not reproduced.
+1,800 real hosts were not run again; [600 took 53 s](real-fleet.md#results). One member has no elections, so the leader changes of the real run were not reproduced.
 The directory's bytes still grow with the square of the hosts. A latency above 12 s would bring the collapse back. Above 4 s no write passed its restore check, until [G239](bugs/G239-writes-starve-on-a-slow-etcd.md).

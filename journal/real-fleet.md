@@ -274,3 +274,25 @@ One machine cannot hold 600 daemons with 28,800 attached volumes, so on 75:
 1. Do all volumes serve within 60 s of a power cut of every machine (K24)?
 2. Do 36, and 108, concurrent drains end (K25)?
 3. Is every read right through both?
+
+## Results
+
+The set-up was that of the 1,800 hosts, with 75 machines of four cores in 15 domains, and 48 volumes of 512 KiB on each host. The build was c70618da. Each figure is from one run.
+
+| Step | Result |
+|---|---|
+| 108 drains without guests, 5,184 migrations | The first ended after 37 s, half after 67 s, the last after 80 s. etcd made 1,740 writes a second, and the leader's thread used 0.81 cores. `prepare-migration` had a p50 of 225 ms and a p99 of 574 ms. |
+| 36 drains beside 1,236 guests | 35 ended after 66 to 91 s. The driver of the other one stopped: it repeated a `migrate` whose outcome was unknown, and that was refused, because the volume was no longer handed to that host. 58 commands were repeated, nearly all after a timeout. None of 5.0 million reads was wrong. |
+| Power cut of all 78 machines | Half of the hosts served all their volumes after 30 s, 90% after 38 s, and the last after 53 s. All 28,800 volumes had their content, and the 1,800 that were compared had three equal copies. |
+| A second power cut, untimed | 1.27 million recorded requests on 600 volumes were linearizable, and the same checks passed. |
+
+So both targets hold at 600 hosts. 1,800 were not run again. The power cut took 27 s in the earlier run, whose machines had twice the cores.
+
+**The guests' latency measures these machines.** With 1,200 guests of 100 requests a second and no drain, a plain synchronous write to the shared disk took 23 ms on the median machine, and the TCP round trip 11 ms.
+The guests' write p50 was 36 ms, about their sum. The tunnel used 0.4 cores of a sampled machine, and the hypervisor took up to 63% of one machine's CPU time. The databases reached at most 1,500 of their 2,100 requests a second, and fell seconds behind.
+Whether the disk or [the delay window](delay-window.md) limited them was not separated.
+
+**Not traced.** During the 36 drains, `status` showed up to 34 critical volumes, 20 of them with `volume_copies_critical`, and 508 degraded ones. All were healthy afterwards. I presume members on the starved machines,
+but I did not keep the samples' volumes, so this run does not show that no relocation caused it. During the 108 drains, five hosts were down in one sample of 38 and one in another, with 205 critical volumes, nearly all because their owner was down.
+
+**My faults.** The first histories were in the directory that loses unsynced writes, so the checker reported every written sector. The second cut emptied the driver's pid files, so etcd did not start, and the repeated start had no sockets to time.

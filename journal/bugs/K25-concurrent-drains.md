@@ -7,4 +7,4 @@
 - **Fix:** each recent command takes four slots. Steps wait in the order of their drains; every fourth turn goes to the longest wait.
 - **Cost:** a lone command shares etcd with up to 60 steps instead of 8. From 28 commands a second on, nothing changes.
 - **Tests:** `ConcurrentDrainTest` and `StepPacerTest`. [step-pacing.md](../step-pacing.md#many-drains) has the figures.
-- **Not verified** with hundreds of real hosts, where etcd may limit the rate before the slots do.
+- **With [600 real hosts](../real-fleet.md#results),** 108 drains without guests ended after 37 to 80 s. 1,800 were not run again.

@@ -11,12 +11,15 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [N47](N47-revoked-server-certificate.md) | A client's directory lacks the revocation of a server's certificate | That server can give the client false answers, but executes no command |
 | [G1](G1-refused-record.md), rest; [G2](G2-overfull-deadlock.md), [G24](G24-another-writer-takes-the-reserve.md) | A cluster is above 80%, a guest grows faster than copies move, or another writer keeps a thin store's file system full | Growing volumes wait for space that the cluster has elsewhere. On such a file system, sometimes discards do too |
 | [G85](G85-full-thin-store-stops-cleaning.md), rest | A thin store that does not recycle starts on a full file system without a reserved segment | Writes wait until space is freed |
-| [L146](L146-G220-sampled-status-file.md), rest | libvirt cannot create its status file during a whole memory snapshot, and the instance is saved later | `virsh restore` accepts the snapshot's image after later writes |
+| [L146](L146-G220-sampled-status-file.md), rest | libvirt cannot create its status file during a whole memory snapshot, for a cause other than a lack of space or a second without inodes, and the instance is saved later | `virsh restore` accepts the snapshot's image after later writes |
 | [L147](L127-L147-writes-with-a-saved-id.md), rest | An instance with a memory snapshot of 0.5.0 ends before `remora-activate` has run on its host | The same |
-| [L87](L87-late-swap-error.md), rest | Nova or Cinder fails just after the pivot of a volume swap | The instance returns to the old volume |
+| [L158](L158-salvage-lost-with-etcd.md) | etcd loses its data after a salvage, while members with later writes are down | A forced deletion destroys those writes |
+| [L159](L159-export-reads-lost-writes.md), rest | An export ends between the return of a host with lost writes and its first report (from reading) | The image can have those writes instead of later ones |
+| [W212](W212-late-detection-of-a-rollback.md) | etcd's data directories are rolled back, and processes that know nothing newer use it first | Commands act on old records until a host detects it |
+| [G246](G246-duplicate-host-with-the-same-address.md) | A second machine has a host's name, key and address, or starts after a loss of etcd | It starts, and the two daemons fence each other |
 | [K18](K18-nested-transactions.md), [W210](W210-restore-detection-ends-silently.md) | Any certificate that etcd 3.4.23 accepts | It can change any key. 3.4.45 fixes that, but hides a restore of etcd from the daemons |
 | [L13](L13-connection-keeper.md), rest | The daemon and the keeper both end during a vhost-user migration | The guest can run with stale memory |
-| [G114, K10](G114-K10-upgrade-from-0.4.1.md) | An upgrade from 0.4.1: a volume is attached between the check and the switch, or a domain stops on a host that is not yet activated | The volume waits, or stays attached |
+| [G114, K10](G114-K10-upgrade-from-0.4.1.md) | An upgrade from 0.4.1: a volume is attached between the check and the switch, or a domain stops in the last 3 s before its host's activation | The volume waits, or stays attached |
 | [G161](G160-G161-remaining-refusals-of-a-rollback.md), rest | A command of 0.5.0 flattens a clone, or a rollback's owner runs 0.5.0 | It can be refused although it fits |
 | [G189](G189-rollback-to-a-damaged-snapshot.md), rest | A block is lost between a rollback's two passes, or its host runs 0.5.0 | The volume stays `importing` |
 | [G207](G189-rollback-to-a-damaged-snapshot.md), rest | The placement leader changes while a rollback verifies its snapshot | A deletion of that snapshot succeeds, and the rollback fails |
@@ -31,8 +34,8 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [G212](L59-deletion-destroys-unsalvaged-writes.md), rest | A recovery restores a deleted clone whose parent is gone | It is reported as incomplete, and its inherited reads wait |
 | [G156](G156-repair-beside-a-full-store.md), rest | A guest grows faster than a repair into its host's other store | Two complete copies remain |
 | [P37](../delay-window.md) | A volume's latency exceeds 20 ms for a second (shown in a model), as probably with 600 hosts on noisy machines | Its delay window closes, and a database falls seconds behind |
-| [K24](K24-hosts-that-start-together.md), rest | 600 or more hosts start at once | Fixed in a reproduction with 16 hosts, and unverified at that size |
-| [K25](K25-concurrent-drains.md), rest | Over a hundred hosts drain at once | Fixed in a simulation of 60 hosts, and unverified at that size |
+| [K24](K24-hosts-that-start-together.md), rest | 1,800 hosts start at once | Fixed with 600 real hosts, and unverified at that size |
+| [K25](K25-concurrent-drains.md), rest | Over a hundred of 1,800 hosts drain at once | The same |
 | [P38](P38-needless-real-time-priority.md), rest | A host is saturated; a hypervisor steals a core or more | Peak writes are a fifth lower than in 0.5.0; four databases fall seconds behind |
 | [P19](P19-real-time-priority.md), rest | A guest's thread shares busy cores | Its write p99 is several milliseconds |
 | [P32](P32-copies-of-discarded-ranges.md), rest | Large ranges were discarded beside snapshots | Copies, `verify` and `send` take time in proportion to them |
@@ -54,8 +57,8 @@ These have no report of their own:
 | One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
 | K26: thin stores on one disk drain under a database's load | It takes minutes. |
 | K31: the hook's background process is killed | Writes wait in a migration, and the next save has no proof. |
-| A recovery omits a volume whose drain's owner still runs | Returning hosts keep their replicas, but [log no warning](../test-review-after-0.5.md). |
 | Four databases drain while the hypervisor steals half a core | One run had a pause of 65 ms, which was not traced. |
+| 36 of 600 hosts drain on saturated machines | Up to 20 volumes were briefly `volume_copies_critical`, which was [not traced](../real-fleet.md#results). |
 | A cluster with 1,048,576 snapshots is drained | 3,778 of 8,192 volumes had moved after 420 s, and etcd used 15 GiB of memory. |
 
 ### What was tried
@@ -64,13 +67,13 @@ Every bug of the reports below is fixed, except for what the tables above list.
 
 | Outcome | Open bugs, or their rests |
 |---|---|
-| A fix was tried, and failed or cost more than it gained | P38, P19, P1, P27, G234 |
-| remora cannot fix it; the report says why | L147, K18, W210, G52, G235 |
-| Examined, but no fix was built | L80, L146, N47, K10, K31, G2, G8, G16, G24, G62, G85, G86, G155, G156, G207, G212, G229, P32, P37 |
-| No time after the main fix, or at all | L13, L87, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last three rows above, and K24 and K25 at full size |
+| A fix was tried, and failed or cost more than it gained | L80, P38, P19, P1, P27, G234 |
+| remora cannot fix it; the report says why | L13, L147, N47, K18, W210, G52, G235 |
+| Examined, but no fix was built | L146, K31, G2, G8, G16, G24, G62, G85, G86, G155, G156, G207, G212, G229, P32, P37 |
+| No time after the main fix, or at all | L158, L159, W212, G246, K10, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last three rows above, and K24 and K25 at full size |
 | Never reproduced | The stall of the OpenStack demo |
 
-Each has an expected-failure test, except for G239, W210, P16, P19, K24 to K26, the rows without an id, and the second triggers of L80, G161 and G189.
+Each has an expected-failure test, except for the rests of L159 and K10, which are from reading, and for P16, P19, K24 to K26 and the other rows without an id, which concern speed or scale or were never reproduced.
 
 ## All reports
 
@@ -123,7 +126,8 @@ Each has an expected-failure test, except for G239, W210, P16, P19, K24 to K26, 
   [L107-L108-superseded-receive](L107-L108-superseded-receive.md),
   [L119-recovery-restores-a-failed-clone-without-its-parent](L119-recovery-restores-a-failed-clone-without-its-parent.md),
   [L125-L128-restore-without-proof](L125-L128-restore-without-proof.md), [L127-L147-writes-with-a-saved-id](L127-L147-writes-with-a-saved-id.md),
-  [L146-G220-sampled-status-file](L146-G220-sampled-status-file.md), [L149-L150-deletion-after-a-salvage](L149-L150-deletion-after-a-salvage.md).
+  [L146-G220-sampled-status-file](L146-G220-sampled-status-file.md), [L149-L150-deletion-after-a-salvage](L149-L150-deletion-after-a-salvage.md),
+  [L158-salvage-lost-with-etcd](L158-salvage-lost-with-etcd.md), [L159-export-reads-lost-writes](L159-export-reads-lost-writes.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -187,7 +191,7 @@ Each has an expected-failure test, except for G239, W210, P16, P19, K24 to K26, 
   [W203-status-probes-in-series](W203-status-probes-in-series.md), [W204-short-max-downtime](W204-short-max-downtime.md),
   [W205-host-events-after-a-leader-change](W205-host-events-after-a-leader-change.md), [W206-duplicate-series](W206-duplicate-series.md),
   [W207-search-of-the-status-page](W207-search-of-the-status-page.md), [W208-reboot-label-without-a-reason](W208-reboot-label-without-a-reason.md),
-  [W210-restore-detection-ends-silently](W210-restore-detection-ends-silently.md).
+  [W210-restore-detection-ends-silently](W210-restore-detection-ends-silently.md), [W212-late-detection-of-a-rollback](W212-late-detection-of-a-rollback.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -277,7 +281,8 @@ Each has an expected-failure test, except for G239, W210, P16, P19, K24 to K26, 
   [G235-hot-plug-after-libvirtd-restart](G235-hot-plug-after-libvirtd-restart.md), [G237-merged-read-of-damaged-copies](G237-merged-read-of-damaged-copies.md),
   [G238-restart-renews-allowance-beside-a-large-map](G238-restart-renews-allowance-beside-a-large-map.md),
   [G239-writes-starve-on-a-slow-etcd](G239-writes-starve-on-a-slow-etcd.md), [G241-killed-upload-leaks-files](G241-killed-upload-leaks-files.md),
-  [G242-unrecorded-extend](G242-unrecorded-extend.md).
+  [G242-unrecorded-extend](G242-unrecorded-extend.md), [G246-duplicate-host-with-the-same-address](G246-duplicate-host-with-the-same-address.md),
+  [G247-owner-of-an-omitted-volume](G247-owner-of-an-omitted-volume.md), [G248-late-http-request](G248-late-http-request.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
