@@ -34,6 +34,10 @@ struct FakeReplica {
   std::map<uint64_t, Write> blocks;
   std::vector<Write> tail;
   Epoch tail_epoch{2};
+  uint64_t opened_epoch = 0;
+  Sequence commit_point{};
+  absl::Status listing_error{};  // Of each slice with omit_data.
+  bool cancels_slices = false;   // Every second one.
   bool is_unconfirmed = false;
   bool commits_before_tail_read = false;
   std::vector<Write> writes_after_inspection;  // Committed after the next inspection.
@@ -56,11 +60,13 @@ class SalvageTest : public testing::Test, public ReplicaReader {
     Reply<proto::InspectReplicaResponse> reply;
     *reply.message.mutable_report() =
         ReplicaReport{.highest_sequence = replica.coverage.get_highest_sequence(),
+                      .commit_point = replica.commit_point,
                       .tails = {{replica.tail_epoch, tail}},
                       .is_unconfirmed = replica.is_unconfirmed}
             .encode();
     *reply.message.mutable_report()->mutable_coverage() = replica.coverage.encode();
     reply.message.set_data_chunks(chunks.encode());
+    reply.message.set_opened_epoch(replica.opened_epoch);
     for (const auto& write : std::exchange(replica.writes_after_inspection, {}))
       replica.commit_writes({write});
     return reply;
@@ -71,6 +77,9 @@ class SalvageTest : public testing::Test, public ReplicaReader {
     ++slice_count;
     if (!replicas.contains(host)) return absl::UnavailableError(host + " is down");
     const FakeReplica& replica = replicas.at(host);
+    if (request.omit_data() && !replica.listing_error.ok()) return replica.listing_error;
+    if (replica.cancels_slices && slice_count % 2 == 1)
+      return set_outcome(absl::UnavailableError("cancelled"), ErrorOutcome::kUnknown);
     EXPECT_LE(request.chunk_count(), replica.coverage.get_chunk_count());
     EXPECT_LE(request.end_block(), replica.coverage.get_chunk_count() * kBlocksPerChunk);
     const auto known_versions = decode_intervals<Sequence>(request.known_versions()).value();
@@ -217,6 +226,87 @@ TEST_F(SalvageTest, SnapshotNeedsNoSpareBesideTwoCompleteCopies) {
   replicas.at("d").coverage.remove_through(Sequence(1));
   EXPECT_TRUE(absl::IsAborted(check_survey_is_current(*this, survey_with_spare)));
   EXPECT_EQ(check_survey_is_current(*this, survey), absl::OkStatus());
+}
+
+TEST_F(SalvageTest, OmitsAMemberWithLostWritesThatItsHostHasNotReported) {
+  proto::EpochEnd& end = *record.add_ends();
+  end.set_epoch(1);
+  end.set_sequence(1);
+  add_replica("a").commit_writes({{1, 0, 'a'}, {2, 1, 'x'}});
+  add_replica("b").commit_writes({{1, 0, 'a'}, {2, 2, 'b'}});
+  add_replica("c").commit_writes({{1, 0, 'a'}, {2, 2, 'b'}});
+  add_replica("d").commit_writes({{1, 0, 'a'}, {2, 2, 'b'}});
+  for (auto& [host, replica] : replicas) replica.commit_point = Sequence(2);
+  replicas.at("a").opened_epoch = 1;
+  replicas.at("a").tail_epoch = Epoch(1);
+  replicas.at("b").opened_epoch = 2;
+  // "c" has an append of epoch 2, but not its record. "d" reports no epoch.
+  replicas.at("c").opened_epoch = 1;
+  replicas.at("c").tail = {{3, 3, 'c'}};
+  EXPECT_EQ(salvage_content(), (Content{{0, 'a'}, {2, 'b'}, {3, 'c'}}));
+  EXPECT_EQ(survey.survivors.size(), 3);
+}
+
+TEST_F(SalvageTest, RepeatsASliceThatATrimHasCancelled) {
+  add_replica("d").commit_writes({{1, 0, 'a'}});
+  replicas.at("d").cancels_slices = true;
+  ASSERT_EQ(survey_members(*this, record).status(), absl::OkStatus());
+  EXPECT_EQ(salvage_content(), (Content{{0, 'a'}}));
+}
+
+class AncestorSalvageTest : public SalvageTest {
+ protected:
+  AncestorSalvageTest() {
+    proto::Snapshot& snapshot = *record.add_snapshots();
+    snapshot.set_name("s");
+    snapshot.set_sequence(1);
+    snapshot.set_size_bytes(kChunkBytes);
+  }
+
+  // The record lists the next of `hosts` as its only member in each read. The last one stays.
+  absl::StatusOr<SalvageSurvey> survey_moving_ancestor(std::string_view hosts) {
+    const auto load_sources = [&] {
+      proto::VolumeSources sources;
+      *sources.mutable_record() = record;
+      sources.mutable_record()->clear_members();
+      proto::Member& member = *sources.mutable_record()->add_members();
+      member.set_host(std::string(hosts.substr(0, 1)));
+      member.set_replica_id(static_cast<uint64_t>(hosts.front()));
+      if (hosts.size() > 1) hosts.remove_prefix(1);
+      return sources;
+    };
+    return survey_ancestor(*this, load_sources, {});
+  }
+};
+
+TEST_F(AncestorSalvageTest, FollowsACopyThatMovesDuringTheSurvey) {
+  for (const char* host : {"a", "b"}) add_replica(host).commit_writes({{1, 0, 'a'}});
+  replicas.at("a").listing_error = absl::NotFoundError("a has no replica");
+  add_replica("c");
+  // The previous member is deleted after its inspection, is incomplete, or is absent.
+  for (const char* hosts : {"ab", "aab", "cb", "db"}) {
+    const auto result = survey_moving_ancestor(hosts);
+    ASSERT_EQ(result.status(), absl::OkStatus()) << hosts;
+    EXPECT_TRUE(result->outdated_chunks.empty()) << hosts;
+  }
+}
+
+TEST_F(AncestorSalvageTest, IsLostOnlyIfDeletedOrWithoutAReadableMember) {
+  const auto is_lost = [&](std::string_view hosts) {
+    return has_reason(survey_moving_ancestor(hosts).status(), kSourceLost);
+  };
+  add_replica("a").commit_writes({{1, 0, 'a'}});
+  for (const auto& error : {absl::NotFoundError(""), absl::FailedPreconditionError("")}) {
+    replicas.at("a").listing_error = error;
+    EXPECT_FALSE(survey_moving_ancestor("a").ok());
+    EXPECT_FALSE(is_lost("a"));
+  }
+  EXPECT_FALSE(is_lost("bcbc"));
+  EXPECT_TRUE(is_lost("b"));
+  record.clear_snapshots();
+  EXPECT_TRUE(is_lost("a"));
+  const auto deleted = survey_ancestor(*this, [] { return absl::NotFoundError(""); }, {});
+  EXPECT_TRUE(has_reason(deleted.status(), kSourceLost));
 }
 
 TEST_F(SalvageTest, SurveysAgainIfAReportedTailIsCommitted) {

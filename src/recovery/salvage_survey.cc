@@ -11,6 +11,7 @@
 #include "proto/conversions.h"
 #include "replication/protocol/wire.h"
 #include "replication/record/record_changes.h"
+#include "replication/record/stored_record.h"
 #include "replication/record/stream_end.h"
 
 namespace remora::recovery {
@@ -18,14 +19,41 @@ namespace {
 
 using Survivor = SalvageSurvey::Survivor;
 
+constexpr int kMaxAncestorSurveyCount = 3;
+// A spare is trimmed at each heartbeat, so this allows a slice about 10 s.
+constexpr int kMaxSliceAttemptCount = 40;
+
+// Each trim of a spare cancels its pending slices, even if it drops nothing. If it does drop
+// writes, check_survey_is_current() fails.
+ReplicaReader::Result<proto::FillResponse> read_slice_with_retries(
+    ReplicaReader& reader, const std::string& host, const proto::FillRequest& request) {
+  for (int count = 1;; ++count) {
+    auto reply = reader.read_slice(host, request);
+    if (count == kMaxSliceAttemptCount || !absl::IsUnavailable(reply.status()) ||
+        get_outcome(reply.status()) != ErrorOutcome::kUnknown)
+      return reply;
+  }
+}
+
 absl::StatusOr<uint64_t> read_chunk_count(ReplicaReader& reader, const std::string& host,
                                           const proto::ReplicaAddress& address) {
   proto::FillRequest request;
   *request.mutable_source() = address;
   request.set_end_block(1);
   *request.mutable_known_versions() = encode_intervals(SequenceSet(Sequence(1), kMaxSequence));
-  REMORA_ASSIGN_OR_RETURN(const auto reply, reader.read_slice(host, request));
+  REMORA_ASSIGN_OR_RETURN(const auto reply, read_slice_with_retries(reader, host, request));
   return reply.message.chunk_count();
+}
+
+// The member's host reports lost writes only once it has had a heartbeat or has read the record.
+bool reports_lost_writes(const proto::InspectReplicaResponse& response, const ReplicaReport& report,
+                         const proto::VolumeRecord& record) {
+  if (response.opened_epoch() == 0) return false;
+  proto::VersionedRecord stored;
+  stored.mutable_record()->set_opened_epoch(response.opened_epoch());
+  for (const EpochTail& tail : report.tails)
+    stored.set_commit_epoch(std::max(stored.commit_epoch(), tail.epoch.value()));
+  return has_lost_writes(stored, report.commit_point, record);
 }
 
 absl::StatusOr<Survivor> inspect_member(ReplicaReader& reader, const proto::VolumeRecord& record,
@@ -37,6 +65,10 @@ absl::StatusOr<Survivor> inspect_member(ReplicaReader& reader, const proto::Volu
                           read_chunk_count(reader, member.host(), request.replica()));
   const proto::ReplicaReport& message = reply.message.report();
   REMORA_ASSIGN_OR_RETURN(ReplicaReport report, ReplicaReport::decode(message));
+  if (reports_lost_writes(reply.message, report, record)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{}: the replica has acknowledged writes that the volume lacks", member.host()));
+  }
   REMORA_ASSIGN_OR_RETURN(Coverage coverage, Coverage::decode(message.coverage(), chunk_count));
   const uint64_t volume_chunk_count = get_chunk_count(record.size_bytes());
   if (chunk_count < volume_chunk_count) coverage.grow(volume_chunk_count);
@@ -166,7 +198,8 @@ absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::Volum
     }
   }
   if (survey.survivors.empty()) {
-    return absl::FailedPreconditionError(
+    return make_typed_error(
+        absl::StatusCode::kFailedPrecondition, kSourceLost,
         fmt::format("no member of volume '{}' can be read:{}", survey.record.name(), causes));
   }
   survey.end = std::min(find_last_sequence(survey), max_end);
@@ -194,6 +227,11 @@ void exclude_redundant_survivors(SalvageSurvey& survey) {
     if (!is_complete(survivor)) survey.redundant_members.push_back(survivor.member);
   }
   std::erase_if(survey.survivors, std::not_fn(is_complete));
+}
+
+bool have_same_members(const proto::VolumeRecord& first, const proto::VolumeRecord& second) {
+  return std::ranges::equal(first.members(), second.members(), {}, &proto::Member::replica_id,
+                            &proto::Member::replica_id);
 }
 
 }  // namespace
@@ -251,10 +289,10 @@ ReplicaReader::Result<proto::FillResponse> read_surveyed_slice(ReplicaReader& re
                                                                const std::string& host,
                                                                proto::FillRequest request) {
   if (survey.is_snapshot) request.set_snapshot(survey.end.value());
-  auto reply = reader.read_slice(host, request);
+  auto reply = read_slice_with_retries(reader, host, request);
   if (survey.is_snapshot && absl::IsOutOfRange(reply.status())) {
     request.clear_snapshot();
-    reply = reader.read_slice(host, request);
+    reply = read_slice_with_retries(reader, host, request);
   }
   if (!reply.ok()) return reply;
   if (reply->message.end_block() <= request.first_block())
@@ -315,15 +353,33 @@ absl::StatusOr<SalvageSurvey> survey_snapshot(ReplicaReader& reader,
   return survey;
 }
 
-absl::StatusOr<SalvageSurvey> survey_ancestor(ReplicaReader& reader,
-                                              const proto::VolumeSources& sources,
-                                              const proto::Ancestor& ancestor) {
-  const proto::Snapshot* snapshot =
-      metadata::find_snapshot(sources.record(), ancestor.snapshot_id());
-  if (sources.record().id() != ancestor.volume_id() || snapshot == nullptr ||
-      snapshot->deletion_id() != 0)
-    return absl::NotFoundError("it no longer exists");
-  return survey_snapshot(reader, sources, snapshot->name());
+// Copies move during a survey, so a gap counts only if the record still lists the same members.
+absl::StatusOr<SalvageSurvey> survey_ancestor(
+    ReplicaReader& reader,
+    const std::function<absl::StatusOr<proto::VolumeSources>()>& load_sources,
+    const proto::Ancestor& ancestor) {
+  absl::StatusOr<SalvageSurvey> survey;
+  proto::VolumeRecord surveyed_record;
+  for (int count = 0;; ++count) {
+    const absl::StatusOr<proto::VolumeSources> sources = load_sources();
+    if (absl::IsNotFound(sources.status())) return set_reason(sources.status(), kSourceLost);
+    REMORA_RETURN_IF_ERROR(sources.status());
+    const proto::VolumeRecord& record = sources->record();
+    const proto::Snapshot* snapshot = metadata::find_snapshot(record, ancestor.snapshot_id());
+    if (record.id() != ancestor.volume_id() || snapshot == nullptr || snapshot->deletion_id() != 0)
+      return make_typed_error(absl::StatusCode::kNotFound, kSourceLost, "it no longer exists");
+    // A host deletes a replica some time after the record has dropped it.
+    if (count > 0 && have_same_members(surveyed_record, record) &&
+        !absl::IsNotFound(survey.status()))
+      return survey;
+    if (count == kMaxAncestorSurveyCount) {
+      return absl::AbortedError(fmt::format(
+          "the members of ancestor '{}' keep changing; repeat the command", ancestor.name()));
+    }
+    survey = survey_snapshot(reader, *sources, snapshot->name());
+    if (survey.ok() && survey->outdated_chunks.empty()) return survey;
+    surveyed_record = record;
+  }
 }
 
 absl::Status check_survey_is_current(ReplicaReader& reader, const SalvageSurvey& survey) {

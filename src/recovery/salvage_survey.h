@@ -2,9 +2,11 @@
 // blocks.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "metadata/clones.h"
 #include "proto/backup.pb.h"
 #include "proto/peer.pb.h"
@@ -12,6 +14,9 @@
 #include "replication/record/replica_report.h"
 
 namespace remora::recovery {
+
+// The volume or the snapshot was deleted, or none of its members can be read.
+inline constexpr ErrorReason kSourceLost("source_lost");
 
 // Blocking calls to hosts. None of them raises a promised epoch or writes to a replica.
 class ReplicaReader {
@@ -67,7 +72,7 @@ struct SalvageSurvey {
   bool is_snapshot = false;  // It describes the snapshot whose sequence is `end`.
 };
 
-// Fails with kFailedPrecondition if no member answers. Ignores the sequences above `max_end`.
+// Fails with kSourceLost if no member answers. Ignores the sequences above `max_end`.
 absl::StatusOr<SalvageSurvey> survey_members(ReplicaReader& reader, proto::VolumeRecord record,
                                              Sequence max_end = kMaxSequence);
 // Also reads the removed members that their hosts retain.
@@ -82,10 +87,12 @@ absl::StatusOr<SalvageSurvey> survey_lost_writes(ReplicaReader& reader,
 absl::StatusOr<SalvageSurvey> survey_snapshot(ReplicaReader& reader,
                                               const proto::VolumeSources& sources,
                                               const std::string& snapshot_name);
-// The same for an ancestor of a clone. Fails with kNotFound if `sources` lack it.
-absl::StatusOr<SalvageSurvey> survey_ancestor(ReplicaReader& reader,
-                                              const proto::VolumeSources& sources,
-                                              const proto::Ancestor& ancestor);
+// The same for an ancestor of a clone. Only kSourceLost shows that its blocks are unavailable.
+// `load_sources` reads the current sources of its volume, whose hosts `reader` must then know.
+absl::StatusOr<SalvageSurvey> survey_ancestor(
+    ReplicaReader& reader,
+    const std::function<absl::StatusOr<proto::VolumeSources>()>& load_sources,
+    const proto::Ancestor& ancestor);
 
 // Reads a non-empty slice of the volume or the snapshot that `survey` describes.
 ReplicaReader::Result<proto::FillResponse> read_surveyed_slice(ReplicaReader& reader,

@@ -59,8 +59,8 @@ class HostReplicaReader final : public recovery::ReplicaReader {
         });
     reactor_.run();
     if (response.ok()) return Reply<Response>{*std::move(response), std::move(data)};
-    return absl::Status(response.status().code(),
-                        fmt::format("{}: {}", host, std::string(response.status().message())));
+    return set_message(response.status(),
+                       fmt::format("{}: {}", host, std::string(response.status().message())));
   }
 
   Reactor& reactor_;
@@ -88,9 +88,12 @@ struct AncestorLayer {
 
   absl::Status run_survey(ClusterAccess& access, const proto::Ancestor& ancestor) {
     const std::string volume_name = ancestor.name().substr(0, ancestor.name().find('@'));
-    REMORA_ASSIGN_OR_RETURN(sources,
-                            access.find_sources(volume_name, VolumeId(ancestor.volume_id())));
-    REMORA_ASSIGN_OR_RETURN(survey, survey_ancestor(reader, sources, ancestor));
+    const auto load_sources = [&] {
+      auto current = access.find_sources(volume_name, VolumeId(ancestor.volume_id()));
+      if (current.ok()) sources = *current;
+      return current;
+    };
+    REMORA_ASSIGN_OR_RETURN(survey, survey_ancestor(reader, load_sources, ancestor));
     return absl::OkStatus();
   }
 
@@ -115,7 +118,7 @@ class Salvage {
       AncestorLayer& layer = ancestors_.emplace_back(access, ancestor);
       const absl::Status status = layer.run_survey(access, ancestor);
       if (is_interrupted()) return absl::CancelledError("interrupted");
-      if (absl::IsNotFound(status) || absl::IsFailedPrecondition(status)) {
+      if (has_reason(status, recovery::kSourceLost)) {
         print_diagnostic(fmt::format("remora: cannot read ancestor {}: {}", ancestor.name(),
                                      std::string(status.message())));
         layer.survey.outdated_chunks = {ChunkIndex(), layer.end_chunk};
