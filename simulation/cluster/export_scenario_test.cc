@@ -343,6 +343,27 @@ TEST_P(ExportScenarioTest, WritesThatOnlySparesHoldAreExported) {
   EXPECT_TRUE(run_export());
 }
 
+// G253: the internal attachment for the repair waits for witnesses, and the export for its tap.
+TEST_P(ExportScenarioTest, DetachedVolumeIsExportedWhileItsRepairStalls) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(4, [](Parameters& parameters) {
+    remove_random_delays(parameters);
+    parameters.host_replacement_delay = 3s;
+  }));
+  cluster->parameters.workload.is_running = false;
+  ASSERT_TRUE(simulation->run_for(10s));
+  const std::vector<Host*> peers = list_hosts(proto::ROLE_FULL);
+  simulation->get_operator().send_command(Command::kDetach, *volume, "");
+  ASSERT_TRUE(cluster->run_until([&] { return !volume->record.has_attachment(); }, 10s));
+  for (Host* peer : peers) peer->get_process().crash();
+  ASSERT_TRUE(cluster->run_until([&] { return volume->record.has_attachment(); }, 60s));
+  volumes = {volume};
+  client.emplace(cluster->environment);
+  start_export();
+  EXPECT_THAT(wait_for_error(), HasSubstr("`volume salvage --output`"));
+  ASSERT_TRUE(client->results.has_value());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client->results->ok()) << "G253", "G253");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, ExportScenarioTest, ::testing::Range<uint64_t>(1, 5));
 
 }  // namespace

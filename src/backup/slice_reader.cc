@@ -1,5 +1,6 @@
 #include "backup/slice_reader.h"
 
+#include "backup/export_job.h"
 #include "base/error.h"
 #include "metadata/volume_records.h"
 #include "proto/conversions.h"
@@ -12,7 +13,8 @@ constexpr size_t kCursorCount = 16;
 // Bounds the requests for an empty or unchanged volume of any size.
 constexpr uint64_t kMaxPartCount = 1024;
 // Long, because a host serves repairs and guests first.
-constexpr Duration kSliceTimeout = 30s;
+constexpr Duration kSliceTimeout = 25s;
+static_assert((kCopyCount - 1) * kSliceTimeout < ExportJob::kProgressTimeout);
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kFailedSourceDelay = 10s;
 constexpr Duration kBacklogDelay = 2ms;
@@ -140,7 +142,14 @@ void SliceReader::request_slice(Cursor& cursor) {
 }
 
 void SliceReader::merge_slices(Cursor& cursor) {
+  // Each member may be damaged in another block. A merger halves only a request without data.
+  if (cursor.merger && cursor.merger->has_damaged_slice() && !omits_data_ &&
+      cursor.merger_end_block > cursor.blocks.begin + 1) {
+    cursor.halve_request();
+    cursor.merger.reset();
+  }
   if (!cursor.merger) {
+    cursor.merger_end_block = cursor.request_end_block;
     cursor.merger.emplace(context_.loop, make_request(cursor), [this, &cursor] {
       std::string data;
       const proto::FillResponse slice = cursor.merger->encode_slice(data);
@@ -176,7 +185,7 @@ const proto::Member* SliceReader::choose_member(Cursor& cursor) {
                          now = context_.loop.get_time()](const proto::Member& member) {
     const Source& source = sources_[member.replica_id()];
     return std::tuple(cursor.failure_counts[member.replica_id()], std::max(source.retry_time, now),
-                      source.pending_count);
+                      source.pending_count, source.retry_time, member.is_excluded());
   };
   const proto::Member* chosen = nullptr;
   for (const proto::Member& member : record_.members()) {

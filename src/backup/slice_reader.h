@@ -52,6 +52,7 @@ class SliceReader {
     int rejection_count = 0;                 // Since the last slice that one member supplied.
     uint64_t slice_count = 0;
     std::optional<SliceMerger> merger;
+    BlockIndex merger_end_block;
     Timer timer;
   };
   struct Source {

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "backup/export_job.h"
+#include "proto/conversions.h"
 #include "rpc/testing/rpc_fixture.h"
 
 namespace remora::backup {
@@ -34,26 +36,31 @@ class SliceReaderTest : public rpc::RpcFixture, public SliceReader::Listener {
 
   void serve_slice(const proto::FillRequest& request, rpc::Responder responder) {
     requested_replica_ids.insert(request.source().replica_id());
+    if (silent_replica_ids.contains(request.source().replica_id()))
+      return pending_responders.push_back(std::move(responder));
     BlockSet blocks(BlockIndex(request.first_block()), BlockIndex(request.end_block()));
     blocks.intersect(damaged_blocks[request.source().replica_id()]);
     if (!blocks.empty()) return responder.fail(absl::DataLossError("a block is damaged"));
     proto::FillResponse response;
     response.set_end_block(request.end_block());
+    if (!outdated_replica_ids.contains(request.source().replica_id()))
+      *response.mutable_coverage() = encode_intervals(SequenceSet(Sequence(1), Sequence(2)));
     responder.reply(response);
   }
 
   bool handle_slice(BlockIndex first_block, const proto::FillResponse& slice,
                     Bytes /*data*/) override {
+    if (decode_intervals<Sequence>(slice.coverage())->empty()) return false;
     received_blocks.add(first_block, BlockIndex(slice.end_block()));
     return true;
   }
   void handle_missing_sources() override {}
 
-  bool read_volume() {
+  bool read_volume(BlockIndex end_block = kEndBlock, Duration timeout = 30s) {
     EXPECT_TRUE(reader.set_sources(sources).ok());
     client_process.post(
-        0s, [this] { reader.read_range({{}, kEndBlock}, {}, [this] { is_complete = true; }); });
-    const Instant deadline = client_process.get_time() + 30s;
+        0s, [&] { reader.read_range({{}, end_block}, {}, [this] { is_complete = true; }); });
+    const Instant deadline = client_process.get_time() + timeout;
     EXPECT_TRUE(
         scheduler.run_until([&] { return is_complete || client_process.get_time() > deadline; }));
     return is_complete;
@@ -64,6 +71,9 @@ class SliceReaderTest : public rpc::RpcFixture, public SliceReader::Listener {
   std::map<uint64_t, BlockSet> damaged_blocks;  // By replica id.
   proto::VolumeSources sources;
   std::set<uint64_t> requested_replica_ids;
+  std::set<uint64_t> silent_replica_ids;
+  std::set<uint64_t> outdated_replica_ids;
+  std::vector<rpc::Responder> pending_responders;
   BlockSet received_blocks;
   bool is_complete = false;
 };
@@ -83,6 +93,32 @@ TEST_F(SliceReaderTest, NamesTheBlockThatHasNoIntactCopy) {
   EXPECT_FALSE(read_volume());
   EXPECT_THAT(context.stall_cause,
               testing::HasSubstr(fmt::format("cannot read block {} ", kDamagedBlock)));
+}
+
+TEST_F(SliceReaderTest, MergesTheSlicesOfSparesThatAreDamagedInAdjacentBlocks) {
+  outdated_replica_ids = {1, 2, 3};
+  for (uint64_t index = 0; index < 2; ++index) {
+    proto::Member& spare = *sources.mutable_record()->add_members();
+    spare.set_replica_id(4 + index);
+    spare.set_host("host1");
+    spare.set_role(proto::ROLE_SPARE);
+    damaged_blocks[4 + index] = BlockSet(kDamagedBlock + index, kDamagedBlock + index + 1);
+  }
+  const BlockIndex end_block = get_first_block(ChunkIndex(8));
+  EXPECT_TRUE(read_volume(end_block)) << context.stall_cause;
+  EXPECT_EQ(received_blocks, BlockSet({}, end_block));
+}
+
+TEST_F(SliceReaderTest, ReachesTheThirdCopyWithinTheProgressTimeout) {
+  silent_replica_ids = {1, 2};
+  EXPECT_TRUE(read_volume(BlockIndex(1), ExportJob::kProgressTimeout)) << context.stall_cause;
+}
+
+TEST_F(SliceReaderTest, PrefersAMemberThatIsNotExcluded) {
+  for (const int index : {0, 1})
+    sources.mutable_record()->mutable_members(index)->set_is_excluded(true);
+  EXPECT_TRUE(read_volume(BlockIndex(1)));
+  EXPECT_THAT(requested_replica_ids, testing::ElementsAre(3));
 }
 
 TEST_F(SliceReaderTest, SkipsAMemberWithLostWrites) {

@@ -63,6 +63,7 @@ void VolumeFollower::open_stream() {
     result_.point.size_bytes = record->size_bytes();
     result_.owner_process_id =
         record->epoch() == record->opened_epoch() ? record->owner_process_id() : 0;
+    has_internal_owner_ = record->has_attachment() && metadata::get_owner(*record).is_internal();
     record->has_attachment() ? open_tap(*record)
                              : start_pass(*record, Sequence(record->last_end()));
   });
@@ -222,6 +223,10 @@ void VolumeFollower::handle_stream_failure(const absl::Status& status) {
   const std::string cause = fmt::format("cannot follow volume '{}': {}", target_.volume_name,
                                         std::string(status.message()));
   context_.stall_cause = cause;
+  if (has_internal_owner_) {
+    context_.stall_cause +=
+        "; it has no guest, so if its members stay down, copy it with `volume salvage --output`";
+  }
   if (absl::IsResourceExhausted(status) && ++overflow_count_ == kMaxOverflowCount) {
     context_.fatal_error.Update(absl::ResourceExhaustedError(fmt::format(
         "{}, in {} passes; write to a faster disk, or slow the guest with `volume limit`", cause,

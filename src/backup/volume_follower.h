@@ -91,6 +91,7 @@ class VolumeFollower final : private SliceReader::Listener {
   std::shared_ptr<rpc::Channel> tap_channel_;  // Null without a tap.
   proto::ReadTapRequest tap_request_;
   std::string guest_host_;
+  bool has_internal_owner_ = false;  // In the last record.
   int64_t host_time_ns_ = 0;
   Instant host_time_request_time_;
   bool has_stream_failed_ = false;  // In this pass.
