@@ -14,7 +14,7 @@ import pytest
 from remora_openstack.cli import Cli, CommandError
 
 from tests.support.cluster import BUILD_DIRECTORY, GIB, MIB
-from tests.support.fake_openstack import FakeCinder, make_image, restore_rows
+from tests.support.fake_openstack import FakeCinder, VolumeIsBusy, make_image, restore_rows
 from tests.support.guest import assert_fenced, connect_nbd
 from tests.support.waiting import wait_until
 
@@ -312,6 +312,31 @@ def test_attachment_after_a_killed_transfer_is_not_taken(cluster, cinder):
     with pytest.raises(Exception, match=volume.name):
         cinder.delete_volume(volume)
     assert cluster.run(f"volume show {volume.name}")["owner"] == "host1"
+
+
+@pytest.mark.parametrize("failure_count", [1, 4], ids=["before_retry", "after_last_attempt"])
+def test_attachment_after_a_failed_transfer_is_not_taken(cluster, cinder, failure_count):
+    volume, image = cinder.create_volume(), make_image(b"image")
+    handles, errors = [], []
+
+    def run_command(cli, *arguments, **options):
+        if arguments[1] == "restore" and len(errors) < failure_count:
+            errors.append(CommandError(arguments, "failed_precondition", "host host0 is down"))
+            raise errors[-1]
+        return run_command_once(cli, *arguments, **options)
+
+    def attach_after_last_failure(*_):
+        if len(errors) == failure_count and not handles:
+            attachment = cluster.run(f"volume attach {volume.name} --host host1")
+            handles.append(connect_nbd(attachment["nbd_uri"]))
+    with (patch.object(Cli, "run_command_once", run_command),
+          patch("remora_openstack.cli.time", SimpleNamespace(sleep=attach_after_last_failure)),
+          pytest.raises(CommandError, match="attached to host host1|host0 is down")):
+        cinder.reimage_volume(volume, image)
+    attach_after_last_failure()
+    with pytest.raises(VolumeIsBusy):
+        cinder.delete_volume(volume)
+    handles[0].pwrite(bytes(512), 0)
 
 
 def test_killed_revert_can_be_repeated_or_deleted(cluster, cinder):

@@ -5,7 +5,8 @@ A transfer is a restore or a rollback. It attaches the volume, and a kill leaves
 
 from collections.abc import Sequence
 
-from remora_openstack.cli import MISSING, Cli, CommandError, Json, retry_transient_errors
+from remora_openstack.cli import (MISSING, TRANSIENT_ERROR_CODES, Cli, CommandError, Json,
+                                  log_command_error, retry_transient_errors)
 
 TRANSFER_LABEL_KEY = "cinder.transfer"  # Set while a transfer of the driver may be attached.
 
@@ -33,8 +34,20 @@ def run_transfer(cli: Cli, name: str, *arguments: str) -> None:
     def run_attempt() -> Json:
         ensure_detached(cli, cli.run_command("volume", "show", name))
         cli.run_command("volume", "label", name, f"{TRANSFER_LABEL_KEY}=running")
-        return cli.run_host_command_once(*arguments)
+        try:
+            return cli.run_host_command_once(*arguments)
+        except CommandError as error:
+            # After a definite failure without an attachment, a later one is another client's.
+            if error.code not in TRANSIENT_ERROR_CODES:
+                with log_command_error(f"remove the label {TRANSFER_LABEL_KEY} of volume {name}"):
+                    if cli.run_command("volume", "show", name)["owner"] is None:
+                        remove_transfer_label(cli, name)
+            raise
     retry_transient_errors(run_attempt)
+    remove_transfer_label(cli, name)
+
+
+def remove_transfer_label(cli: Cli, name: str) -> None:
     cli.run_command("volume", "label", name, f"--remove={TRANSFER_LABEL_KEY}")
 
 
@@ -53,5 +66,5 @@ def remove_transfer_attachment(cli: Cli, volume: Json) -> bool:
     if is_transfer:
         fence_volume(cli, volume["name"], None)
     if has_label:
-        cli.run_command("volume", "label", volume["name"], f"--remove={TRANSFER_LABEL_KEY}")
+        remove_transfer_label(cli, volume["name"])
     return is_transfer or volume["owner"] is None
