@@ -1,7 +1,6 @@
 #include "tls/revocation_list.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <openssl/pem.h>
@@ -27,6 +26,28 @@ bool is_key_id(std::string_view text) {
 
 std::filesystem::path get_revoked_keys_path(const std::string& ca_path) {
   return std::filesystem::path(ca_path).replace_filename("revoked-keys");
+}
+
+absl::StatusOr<std::string> read_file_or_empty(const std::filesystem::path& path) {
+  absl::StatusOr<std::string> text = read_file(path);
+  if (absl::IsNotFound(text.status())) return std::string();
+  return text;
+}
+
+absl::StatusOr<std::set<std::string>> parse_key_ids(const std::filesystem::path& path,
+                                                    const std::string& text) {
+  std::set<std::string> key_ids;
+  for (const absl::string_view line :
+       absl::StrSplit(absl::StripPrefix(text, kByteOrderMark), '\n')) {
+    const std::string key_id =
+        absl::AsciiStrToLower(absl::StripAsciiWhitespace(line.substr(0, line.find('#'))));
+    if (!key_id.empty()) key_ids.insert(key_id);
+  }
+  // Any other text would match no key, and so revoke nothing.
+  if (std::ranges::all_of(key_ids, is_key_id)) return key_ids;
+  return absl::InvalidArgumentError(
+      path.string() +
+      " may contain only # comments and one key id of 64 hexadecimal digits in each line");
 }
 
 absl::Status make_revocation_error() {
@@ -61,29 +82,20 @@ absl::StatusOr<RevocationList::Registration> RevocationList::register_socket(
 
 absl::StatusOr<std::set<std::string>> read_revoked_keys(const std::string& ca_path) {
   const std::filesystem::path path = get_revoked_keys_path(ca_path);
-  const absl::StatusOr<std::string> text = read_file(path);
-  if (absl::IsNotFound(text.status())) return std::set<std::string>();
-  REMORA_RETURN_IF_ERROR(text.status());
-  std::set<std::string> key_ids;
-  for (const absl::string_view line :
-       absl::StrSplit(absl::StripPrefix(*text, kByteOrderMark), '\n')) {
-    const std::string key_id =
-        absl::AsciiStrToLower(absl::StripAsciiWhitespace(line.substr(0, line.find('#'))));
-    if (!key_id.empty()) key_ids.insert(key_id);
-  }
-  // Any other text would match no key, and so revoke nothing.
-  if (std::ranges::all_of(key_ids, is_key_id)) return key_ids;
-  return absl::InvalidArgumentError(
-      path.string() +
-      " may contain only # comments and one key id of 64 hexadecimal digits in each line");
+  REMORA_ASSIGN_OR_RETURN(const std::string text, read_file_or_empty(path));
+  return parse_key_ids(path, text);
 }
 
 absl::Status add_revoked_keys(const std::string& ca_path, const std::set<std::string>& key_ids) {
-  REMORA_ASSIGN_OR_RETURN(std::set<std::string> stored_ids, read_revoked_keys(ca_path));
+  const std::filesystem::path path = get_revoked_keys_path(ca_path);
+  REMORA_ASSIGN_OR_RETURN(std::string text, read_file_or_empty(path));
+  REMORA_ASSIGN_OR_RETURN(const std::set<std::string> stored_ids, parse_key_ids(path, text));
   if (std::ranges::includes(stored_ids, key_ids)) return absl::OkStatus();
-  stored_ids.insert(key_ids.begin(), key_ids.end());
-  return replace_file(get_revoked_keys_path(ca_path), absl::StrJoin(stored_ids, "\n") + "\n",
-                      kCertificateMode);
+  if (!text.empty() && !text.ends_with('\n')) text += '\n';  // The last line may be a comment.
+  for (const std::string& key_id : key_ids) {
+    if (!stored_ids.contains(key_id)) text += key_id + '\n';
+  }
+  return replace_file(path, text, kCertificateMode);
 }
 
 absl::Status check_certificate_is_not_revoked(const std::string& ca_path,
