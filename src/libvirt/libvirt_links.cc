@@ -78,7 +78,10 @@ absl::Status LibvirtLinks::create_claim(const std::string& volume) const {
   REMORA_ASSIGN_OR_RETURN(const std::string claimant, read_file(claim_path));
   if (claimant == domain_uuid_) return absl::OkStatus();
   return absl::FailedPreconditionError(
-      fmt::format("volume {} is in use by domain {} on this host", volume, claimant));
+      fmt::format("volume {0} is in use by domain {1} on this host. If libvirt neither runs nor is "
+                  "starting that domain, run `remora volume detach {0} --force --host HOST` with "
+                  "this host's name, and remove {2}",
+                  volume, claimant, (directory_ / volume).string()));
 }
 
 absl::Status LibvirtLinks::link_sockets(const std::string& volume,

@@ -131,6 +131,25 @@ def test_start_of_another_domain_does_not_split_a_pending_release(deployment, vo
     source.disconnect()
 
 
+def test_start_takes_the_claim_of_a_start_without_a_release(deployment, volumes):
+    Domain(deployment, "host0", ["data"]).run_hook("prepare")  # libvirtd ends before QEMU starts.
+    volumes[0].run("detach", "--force")
+    with expect_bug("G249", CommandError):
+        Domain(deployment, "host0", ["data"], uuid.uuid4()).start()
+
+
+def test_refusal_names_the_remedy_for_a_start_without_a_release(deployment, volumes):
+    Domain(deployment, "host0", ["data"]).run_hook("prepare")
+    domain = Domain(deployment, "host0", ["data"], uuid.uuid4())
+    with pytest.raises(CommandError) as refusal:
+        domain.start()
+    assert "`remora volume detach data --force --host HOST`" in str(refusal.value)
+    assert f"remove {domain.link_directory / 'data'}" in str(refusal.value)
+    volumes[0].run("detach", "--force --host host0")
+    shutil.rmtree(domain.link_directory / "data")
+    domain.start().write_all()
+
+
 @pytest.mark.parametrize("is_other_volume_free", [False, True])
 def test_start_refuses_the_volume_of_a_connected_client(deployment, volumes, is_other_volume_free):
     handle = connect_nbd(volumes[0].attach("host0"))
