@@ -176,6 +176,8 @@ TEST_F(SalvageTest, NeedsTheAncestorsUnlessTheSurvivorsHaveTheFlatten) {
   record.mutable_lineage()->set_flattened_sequence(2);
   add_replica("a").commit_writes({{1, 0, 'a'}});
   EXPECT_EQ(survey_members(*this, record)->ancestors.size(), 1);
+  record.set_committed_sequence(2);  // As after the survivor's exclusion.
+  EXPECT_EQ(survey_members(*this, record)->ancestors.size(), 1);
   replicas.at("a").commit_writes({{2, 1, 'b'}});
   EXPECT_EQ(survey_members(*this, record)->ancestors.size(), 0);
 }

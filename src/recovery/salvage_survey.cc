@@ -183,6 +183,16 @@ absl::Status merge_reports(ReplicaReader& reader, SalvageSurvey& survey) {
   return absl::OkStatus();
 }
 
+// `survey.end` is higher if it comes from the record, and every survivor has missed that write.
+Sequence find_last_stored_sequence(const SalvageSurvey& survey) {
+  Sequence sequence;
+  for (const Survivor& survivor : survey.survivors)
+    sequence = std::max(sequence, survivor.coverage.get_highest_sequence());
+  for (const SalvageSurvey::TailRecord& record : survey.tail_records)
+    sequence = std::max(sequence, record.header.sequence);
+  return std::min(sequence, survey.end);
+}
+
 absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::VolumeRecord record,
                                              Sequence max_end) {
   SalvageSurvey survey{.record = std::move(record)};
@@ -203,9 +213,10 @@ absl::StatusOr<SalvageSurvey> attempt_survey(ReplicaReader& reader, proto::Volum
         fmt::format("no member of volume '{}' can be read:{}", survey.record.name(), causes));
   }
   survey.end = std::min(find_last_sequence(survey), max_end);
-  survey.ancestors = metadata::get_ancestors(survey.record, survey.end.value());
   survey.may_lack_later_writes = may_lack_later_writes(survey);
   REMORA_RETURN_IF_ERROR(merge_reports(reader, survey));
+  survey.ancestors =
+      metadata::get_ancestors(survey.record, find_last_stored_sequence(survey).value());
   if (survey.outdated_chunks.empty()) return survey;
   // An owner may have committed `end` between two reports, so only later ones can prove a gap.
   for (Survivor& survivor : survey.survivors) {

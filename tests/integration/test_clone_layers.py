@@ -14,8 +14,9 @@ from tests.support.waiting import wait_until
 
 
 @pytest.mark.cluster(nodes=4, replacement_delay=600)
-@pytest.mark.parametrize("is_parent_deleted", [False, True])
-def test_salvage_of_a_copy_that_missed_a_flatten(cluster, tmp_path, is_parent_deleted):
+@pytest.mark.parametrize("next_command", [None, "volume detach vm", "snapshot delete image@v1"])
+def test_salvage_of_a_copy_that_missed_a_flatten(cluster, tmp_path, next_command):
+    """A detach records the stream's end in etcd, as does the survivor's exclusion after 2 s."""
     guest = attach_clone(cluster, "image@v1", create_image(cluster), host="host0")
     modify_content(guest)
     guest.volume.wait_until_converged()
@@ -23,14 +24,14 @@ def test_salvage_of_a_copy_that_missed_a_flatten(cluster, tmp_path, is_parent_de
     survivor = min(set(guest.volume.get_remote_hosts()) & set(parent_hosts))
     kill_hosts(cluster, survivor)
     guest.volume.run("flatten")
-    if is_parent_deleted:
-        cluster.run("snapshot delete image@v1")
+    if next_command:
+        cluster.run(next_command)
     kill_hosts(cluster, *sorted(set(cluster.get_host_names()) - {survivor}))
     cluster.restart(survivor)
     wait_until(lambda: cluster.get_host(survivor)["is_up"], description="the survivor")
 
     report = run_incomplete_salvage(guest.volume, f"--output {tmp_path}/vm.raw")
-    if is_parent_deleted:
+    if next_command == "snapshot delete image@v1":
         assert report["outdated_ranges"] == [{"offset_bytes": 0, "length_bytes": SIZE_BYTES}]
     else:
         assert_image_equals(tmp_path / "vm.raw", guest.expected)
