@@ -17,6 +17,9 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [L159](L159-export-reads-lost-writes.md), rest | An export ends between the return of a host with lost writes and its first report (from reading) | The image can have those writes instead of later ones |
 | [W212](W212-late-detection-of-a-rollback.md) | etcd's data directories are rolled back, and processes that know nothing newer use it first | Commands act on old records until a host detects it |
 | [G246](G246-duplicate-host-with-the-same-address.md) | A second machine has a host's name, key and address, or starts after a loss of etcd | It starts, and the two daemons fence each other |
+| [W213](W213-failed-transfer-label.md), rest | An operator attaches a volume after its revert or reimage was killed, or had an unknown outcome (from reading) | The Cinder driver's next transfer or deletion fences that client |
+| [G249](G249-claim-without-release.md) | libvirtd ends during a domain's start | No other domain on that host can use its volumes until the claim is removed |
+| [G253](G253-export-during-a-stalled-repair.md) | A detached volume's repair waits for members that are down | Its export fails; a salvage works |
 | [K18](K18-nested-transactions.md), [W210](W210-restore-detection-ends-silently.md) | Any certificate that etcd 3.4.23 accepts | It can change any key. 3.4.45 fixes that, but hides a restore of etcd from the daemons |
 | [L13](L13-connection-keeper.md), rest | The daemon and the keeper both end during a vhost-user migration | The guest can run with stale memory |
 | [G114, K10](G114-K10-upgrade-from-0.4.1.md) | An upgrade from 0.4.1: a volume is attached between the check and the switch, or a domain stops in the last 3 s before its host's activation | The volume waits, or stays attached |
@@ -69,11 +72,11 @@ Every bug of the reports below is fixed, except for what the tables above list.
 |---|---|
 | A fix was tried, and failed or cost more than it gained | L80, P38, P19, P1, P27, G234 |
 | remora cannot fix it; the report says why | L13, L147, N47, K18, W210, G52, G235 |
-| Examined, but no fix was built | L146, K31, G2, G8, G16, G24, G62, G85, G86, G155, G156, G207, G212, G229, P32, P37 |
+| Examined, but no fix was built | L146, W213, G249, G253, K31, G2, G8, G16, G24, G62, G85, G86, G155, G156, G207, G212, G229, P32, P37 |
 | No time after the main fix, or at all | L158, L159, W212, G246, K10, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last three rows above, and K24 and K25 at full size |
 | Never reproduced | The stall of the OpenStack demo |
 
-Each has an expected-failure test, except for the rests of L159 and K10, which are from reading, and for P16, P19, K24 to K26 and the other rows without an id, which concern speed or scale or were never reproduced.
+Each has an expected-failure test, except for the rests of L159, W213 and K10, which are from reading, and for P16, P19, K24 to K26 and the other rows without an id, which concern speed or scale or were never reproduced.
 
 ## All reports
 
@@ -127,7 +130,8 @@ Each has an expected-failure test, except for the rests of L159 and K10, which a
   [L119-recovery-restores-a-failed-clone-without-its-parent](L119-recovery-restores-a-failed-clone-without-its-parent.md),
   [L125-L128-restore-without-proof](L125-L128-restore-without-proof.md), [L127-L147-writes-with-a-saved-id](L127-L147-writes-with-a-saved-id.md),
   [L146-G220-sampled-status-file](L146-G220-sampled-status-file.md), [L149-L150-deletion-after-a-salvage](L149-L150-deletion-after-a-salvage.md),
-  [L158-salvage-lost-with-etcd](L158-salvage-lost-with-etcd.md), [L159-export-reads-lost-writes](L159-export-reads-lost-writes.md).
+  [L158-salvage-lost-with-etcd](L158-salvage-lost-with-etcd.md), [L159-export-reads-lost-writes](L159-export-reads-lost-writes.md),
+  [L160-salvage-reads-unreported-lost-writes](L160-salvage-reads-unreported-lost-writes.md).
 - **Wrong results of commands and reports:** [W1-abort-during-a-takeover](W1-abort-during-a-takeover.md),
   [W2-fence-misses-a-destination](W2-fence-misses-a-destination.md), [W3-repeated-fence](W3-repeated-fence.md),
   [W4-failed-migration-takes-over-later](W4-failed-migration-takes-over-later.md), [W5-failed-abort-stays-pending](W5-failed-abort-stays-pending.md),
@@ -191,7 +195,9 @@ Each has an expected-failure test, except for the rests of L159 and K10, which a
   [W203-status-probes-in-series](W203-status-probes-in-series.md), [W204-short-max-downtime](W204-short-max-downtime.md),
   [W205-host-events-after-a-leader-change](W205-host-events-after-a-leader-change.md), [W206-duplicate-series](W206-duplicate-series.md),
   [W207-search-of-the-status-page](W207-search-of-the-status-page.md), [W208-reboot-label-without-a-reason](W208-reboot-label-without-a-reason.md),
-  [W210-restore-detection-ends-silently](W210-restore-detection-ends-silently.md), [W212-late-detection-of-a-rollback](W212-late-detection-of-a-rollback.md).
+  [W210-restore-detection-ends-silently](W210-restore-detection-ends-silently.md), [W212-late-detection-of-a-rollback](W212-late-detection-of-a-rollback.md),
+  [W213-failed-transfer-label](W213-failed-transfer-label.md), [W214-revoked-keys-comments](W214-revoked-keys-comments.md),
+  [W215-salvage-omits-a-moving-ancestor](W215-salvage-omits-a-moving-ancestor.md), [W216-salvage-after-a-recorded-end](W216-salvage-after-a-recorded-end.md).
 - **Access control:** [A1-domain-uuid-over-http](A1-domain-uuid-over-http.md), [A2-hung-etcd-member](A2-hung-etcd-member.md),
   [A3-former-owner-takes-a-volume-back](A3-former-owner-takes-a-volume-back.md), [A3-late-abort-by-former-owner](A3-late-abort-by-former-owner.md),
   [A4-group-member-keeps-socket](A4-group-member-keeps-socket.md), [A5-handover-erases-the-domain](A5-handover-erases-the-domain.md),
@@ -282,7 +288,10 @@ Each has an expected-failure test, except for the rests of L159 and K10, which a
   [G238-restart-renews-allowance-beside-a-large-map](G238-restart-renews-allowance-beside-a-large-map.md),
   [G239-writes-starve-on-a-slow-etcd](G239-writes-starve-on-a-slow-etcd.md), [G241-killed-upload-leaks-files](G241-killed-upload-leaks-files.md),
   [G242-unrecorded-extend](G242-unrecorded-extend.md), [G246-duplicate-host-with-the-same-address](G246-duplicate-host-with-the-same-address.md),
-  [G247-owner-of-an-omitted-volume](G247-owner-of-an-omitted-volume.md), [G248-late-http-request](G248-late-http-request.md).
+  [G247-owner-of-an-omitted-volume](G247-owner-of-an-omitted-volume.md), [G248-late-http-request](G248-late-http-request.md),
+  [G249-claim-without-release](G249-claim-without-release.md), [G250-trim-cancels-a-salvage](G250-trim-cancels-a-salvage.md),
+  [G251-export-never-splits-a-merged-slice](G251-export-never-splits-a-merged-slice.md),
+  [G252-export-beside-two-hung-devices](G252-export-beside-two-hung-devices.md), [G253-export-during-a-stalled-repair](G253-export-during-a-stalled-repair.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
