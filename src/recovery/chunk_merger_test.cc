@@ -75,7 +75,8 @@ class SalvageTest : public testing::Test, public ReplicaReader {
   Result<proto::FillResponse> read_slice(const std::string& host,
                                          const proto::FillRequest& request) override {
     ++slice_count;
-    if (!replicas.contains(host)) return absl::UnavailableError(host + " is down");
+    if (!replicas.contains(host))
+      return set_outcome(absl::UnavailableError(host + " is down"), ErrorOutcome::kUnknown);
     const FakeReplica& replica = replicas.at(host);
     if (request.omit_data() && !replica.listing_error.ok()) return replica.listing_error;
     if (replica.cancels_slices && slice_count % 2 == 1)
@@ -254,6 +255,15 @@ TEST_F(SalvageTest, RepeatsASliceThatATrimHasCancelled) {
   replicas.at("d").cancels_slices = true;
   ASSERT_EQ(survey_members(*this, record).status(), absl::OkStatus());
   EXPECT_EQ(salvage_content(), (Content{{0, 'a'}}));
+}
+
+TEST_F(SalvageTest, RepeatsNoSliceOfASilentMember) {
+  add_replica("a").commit_writes({{1, 0, 'a'}});
+  salvage_content();
+  replicas.clear();
+  slice_count = 0;
+  EXPECT_TRUE(absl::IsUnavailable(read_surveyed_slice(*this, survey, "a", {}).status()));
+  EXPECT_EQ(slice_count, 1);
 }
 
 class AncestorSalvageTest : public SalvageTest {

@@ -32,6 +32,10 @@ ReplicaReader::Result<proto::FillResponse> read_slice_with_retries(
     if (count == kMaxSliceAttemptCount || !absl::IsUnavailable(reply.status()) ||
         get_outcome(reply.status()) != ErrorOutcome::kUnknown)
       return reply;
+    // A silent host causes the same error, but only after seconds.
+    proto::InspectReplicaRequest inspection;
+    *inspection.mutable_replica() = request.source();
+    if (!reader.inspect_replica(host, inspection).ok()) return reply;
   }
 }
 
