@@ -9,6 +9,7 @@ the tests' commands by up to 1 s, found all of the following failures.
 | `test_salvage_of_a_copy_that_missed_a_flatten` | A bug of the product: [W216](bugs/W216-salvage-after-a-recorded-end.md). | The product. |
 | `test_returning_member_receives_only_the_changed_blocks` | A copy that is slow at the attach misses the first writes, which commit on a spare. Its `filled_bytes` is then positive before the test's fault. | It and two tests in `test_disk_failures.py` compare with the earlier value. `create_filled_guest()` waits for such a copy. |
 | `test_moving_again_and_back_before_the_copy_finishes`, `test_host_killed_during_a_copy_is_replaced` | A copy transfers as many chunks at once as its rate requires. On a loaded machine at 4 MiB/s, that was all eight: `locality` was 0 for 7.7 s, and partial for about 0.5 s. | `serialize_copies()` limits the rate to 1 MiB/s until the test has seen the partial copy. Two chunks then run at once. |
+| Two tests of interrupted imports in `test_images.py` | They paused one of three hosts and then started the import, which is refused once that host is down, 2 s later. A delay of 2.6 s after each kill and pause showed this. | A wrapper of `qemu-img` pauses the host when the copy starts. |
 
 Changed after reading, without a failure:
 

@@ -4,6 +4,7 @@ import lzma
 import os
 import random
 import shlex
+import shutil
 import signal
 import struct
 import subprocess
@@ -46,6 +47,24 @@ def start_transfer(cluster, verb, name, path):
             yield process
         finally:
             process.kill()
+
+
+@contextmanager
+def start_blocked_import(cluster, directory):
+    """Its writes wait for host2, which pauses only now: a host that is down prevents the attach."""
+    wrapper = directory / "qemu-img"
+    wrapper.write_text(f"""#!/bin/sh
+case "$*" in convert*nbd+unix:*) kill -STOP {cluster.get_processes()["host2"]["pid"]};; esac
+exec {shutil.which("qemu-img")} "$@"
+""")
+    wrapper.chmod(0o755)
+    source = create_sparse_image(directory / "source.raw")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PATH", str(directory), prepend=":")
+        with start_transfer(cluster, "import", "db", source) as process:
+            wait_until(lambda: cluster.get_processes()["host2"]["state"] == "paused",
+                       description="the start of the copy")
+            yield process
 
 
 @pytest.mark.sanitized
@@ -188,9 +207,7 @@ def test_import_refuses_a_truncated_image(cluster, tmp_path):
 @pytest.mark.cluster(nodes=3)
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_interrupted_import_leaves_no_usable_volume(cluster, tmp_path, signal_number):
-    source = create_sparse_image(tmp_path / "source.raw")
-    cluster.run("dev pause host2")  # Writes wait, so the import cannot finish.
-    with start_transfer(cluster, "import", "db", source) as process:
+    with start_blocked_import(cluster, tmp_path) as process:
         process.send_signal(signal_number)
         cluster.run("dev resume host2")
         assert process.wait(TIMEOUT_S) != 0
@@ -208,9 +225,7 @@ def test_interrupted_import_leaves_no_usable_volume(cluster, tmp_path, signal_nu
 @pytest.mark.cluster(nodes=3)
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_suspended_import_keeps_a_later_volume_of_the_same_name(cluster, tmp_path, is_interrupted):
-    source = create_sparse_image(tmp_path / "source.raw")
-    cluster.run("dev pause host2")  # Writes wait, so the import cannot finish.
-    with start_transfer(cluster, "import", "db", source) as process:
+    with start_blocked_import(cluster, tmp_path) as process:
         process.send_signal(signal.SIGSTOP)
         cluster.run("dev resume host2")
         cluster.run("volume detach db")
