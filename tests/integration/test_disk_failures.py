@@ -44,12 +44,17 @@ def test_read_of_a_corrupt_local_block_uses_another_copy_and_repairs_it(cluster)
     guest = create_filled_guest(cluster)
     initial_bytes = corrupt_block(guest, "host0", MIB)
 
-    def read_and_get_filled_bytes():
+    def read_and_get_member():
         """A read skips the local store while that is slow."""
         guest.check_content()
-        return guest.volume.get_member("host0")["filled_bytes"]
+        return guest.volume.get_member("host0")
 
-    wait_until(read_and_get_filled_bytes, lambda filled_bytes: filled_bytes > initial_bytes)
+    def is_repaired(member):
+        return member["filled_bytes"] > initial_bytes
+
+    wait_until(read_and_get_member,
+               lambda member: member["damaged_chunk_count"] or is_repaired(member), "the damage")
+    wait_until(lambda: guest.volume.get_member("host0"), is_repaired, "a repair without a read")
     guest.volume.wait_until_converged()
 
 
