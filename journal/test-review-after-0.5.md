@@ -157,3 +157,27 @@ A model reviewer who had written none of them read these changes, and ran each t
 | `deployment_injector.py`, the loss of two hosts during congestion (21add16c) | Required: the log message that it awaited went with shedding. The same hosts are killed and wiped, at any time within the same 9.5 s. So some kills now precede a backlog. |
 | `RealTimeBudgetTest` (eb2f311c) | Required by a budget for the process instead of each thread. It still covers the exact share and an hour of idle time. **Looser:** its tolerance grew from 1% of the time to 5%. The upper bound has 1% again, and the lower one 3%, because the shares are 47.8 to 48.8%. |
 | `ChangesTheSizeTwiceOnlyForAGuestThatMissedAResizeInAnotherClient` of `server_test.cc` | Stricter by a third growth, and by comparing with the device's size. It had **lost** the check of the first size that the new client reads. Restored, for all three tests that share the code. |
+
+## The repairs of flaky tests
+
+A model reviewer who had written none of them read each changed test and support file from c70618da to 375748bd. It ran only the test that it changed.
+
+| File | Verdict |
+|---|---|
+| `test_disk_failures.py` | The comparisons with the earlier `filled_bytes` are stricter. The test of a corrupt local block was **weaker**: it read until the repair, so it accepted a repair that needs further reads. It now stops reading at the damage mark. `ReadMarksBlockAndCheckpointKeepsMark` shows that one read sets that mark. |
+| `test_host_failures.py`, `test_migration.py`, `test_volume_settings.py` | As strict. The fault still hits a partial copy, and each bound on bytes is unchanged. The paused member's bound now omits only bytes from before the pause. |
+| `test_clones.py`, `test_salvage.py`, `test_store_erasure.py`, `guest.py` | The same assertions, after a wait for complete copies. A fault no longer meets a copy that missed the fill by chance. |
+| `test_damaged_blocks.py`, `test_health.py`, `test_space.py`, `disk_faults.py` | As strict. Only a set-up or the condition of a wait changed. |
+| `test_images.py` | The same assertions. The signal now always arrives during the copy; before, it could also arrive between the attach and the copy. |
+| `test_resource_limits.py` | Required by G248: a client that sends nothing no longer occupies a descriptor. The bound is unchanged. |
+| `test_clone_layers.py`, `test_activation.py`, `test_nova_driver.py`, `fake_openstack.py` | Stricter: W216's case is new, and K10 and L87 are plain tests. The mocked swap now copies and pivots. |
+| `cluster.py` | As strict for remora. It ignores only etcd's log, and only if etcd has not exited by itself. |
+| `volume.py` | As strict. A null `min_durable_copies` prolongs a wait. It still fails `require_three_copies()`, which takes a member that misses three inspections of 1 s each. |
+| `database.py` | It allows one message, which concerns a lock and no storage. |
+| `test_connection_keeper.py` | As strict. The loop hides the exit status of the interrupted read, but the guest's log must still have no I/O error. |
+| `test_libvirt_hot_plug.py`, `test_libvirt_instances.py`, `libvirt_host.sh` | No assertion changed. `/dev/kvm` and `/etc/hosts` change only in the host's mount namespace. |
+| `real_time_budget_test.cc`, `server_test.cc` | Stricter; they restore the two checks of the previous section. |
+| `slice_reader_test.cc`, `chunk_merger_test.cc`, `domain_scenario_test.cc` | The fixtures gain options. The existing tests have the same assertions, or more. |
+| `tests/mutations/run.py`, `deletion_rules.toml`, `snapshot_rules.toml`; `demo.py`, `services.py` and `swap_scenario.py` of `tests/openstack` | Only additions. CI does not run the swap scenario. |
+| `etcd_client_test.cc`, `monitoring_server_test.cc`, `revocation_list_test.cc`, `test_cinder_driver.py`, `test_libvirt_hook_attachments.py`, `test_upgrade_pending_release.py`, `test_upgrade_rollbacks.py`, `test_libvirt_status_inodes.py` | Only new tests, in which the reading found no race. |
+| `export_scenario_test.cc`, `orphan_scenario_test.cc`, `recorded_deletion_test.cc`, `known_issue_test.cc`, `upgraded_instance_test.cc` | Only new scenarios, with fixed seeds. |
