@@ -89,12 +89,11 @@ def test_resize_during_a_copy_a_prepared_migration_and_an_outage(cluster):
     absent_host = guest.volume.get_remote_hosts()[0]
     destination = guest.volume.get_hosts_without_copy()[0]
     guest.volume.wait_for_trimmed_spare()
-    cluster.run("copies limit --host-rate 1MiB")  # The copy must outlast the resize.
-    uri = guest.volume.prepare_migration(destination)
-    guest.volume.wait_for_partial_copy()
-    cluster.kill(absent_host)
-    resize_and_write(guest, 9 * CHUNK_BYTES)
-    cluster.run("copies limit --host-rate 0")
+    with cluster.serialize_copies():
+        uri = guest.volume.prepare_migration(destination)
+        guest.volume.wait_for_partial_copy()
+        cluster.kill(absent_host)
+        resize_and_write(guest, 9 * CHUNK_BYTES)
 
     guest.connect(uri)
     assert guest.handle.get_size() == 9 * CHUNK_BYTES
