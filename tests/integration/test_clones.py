@@ -10,6 +10,7 @@ from tests.integration.test_backup import assert_image_equals
 from tests.integration.test_partial_recovery import recover_metadata, replace_etcd
 from tests.integration.test_snapshots import check_snapshots
 from tests.support.cluster import KIB, MIB, CommandError
+from tests.support.etcd import wait_until_unowned
 from tests.support.guest import BLOCK_BYTES, Guest, run_tool
 from tests.support.monitoring import Metrics
 from tests.support.volume import Volume
@@ -207,6 +208,7 @@ def test_export_and_salvage_include_inherited_blocks(cluster, tmp_path, suffix):
         assert_image_equals(tmp_path / "2.qcow2", guest.expected)
     else:
         guest.volume.run("detach")
+        wait_until_unowned(cluster, "vm")
         guest.volume.run("salvage", f"--output {tmp_path}/salvaged.raw")
         assert_image_equals(tmp_path / "salvaged.raw", guest.expected)
 

@@ -6,6 +6,7 @@ import pytest
 from tests.integration.test_backup import start_command
 from tests.support.cluster import BUILD_DIRECTORY, CHUNK_BYTES, GIB, MIB, CommandError
 from tests.support.disk_faults import corrupt_stored_data
+from tests.support.etcd import wait_until_unowned
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest, run_load
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -147,6 +148,7 @@ def test_served_volume_is_neither_salvaged_nor_deleted(cluster):
     guest.write()
 
     guest.volume.run("detach")
+    wait_until_unowned(cluster, "db")
     assert guest.volume.run(*commands[0])["is_complete"]
     assert connect_volume(cluster, "new", "host1").pread(16 * MIB, 0) == guest.expected
 
@@ -211,6 +213,7 @@ def test_salvage_of_an_unfinished_restore_is_incomplete(cluster, tmp_path):
         guest.volume.wait_for_status(lambda status: status["is_importing"], "the restore")
         restore.terminate()
         assert restore.wait(TIMEOUT_S) == 1
+    wait_until_unowned(cluster, "db")
 
     for options in ("--dry-run", f"--output {tmp_path}/db.raw", "--to new --host host1"):
         report = json.loads(
@@ -242,6 +245,7 @@ def test_salvage_to_a_volume_is_refused_only_if_its_data_does_not_fit(cluster):
     for offset in range(64 * MIB, 192 * MIB, CHUNK_BYTES):
         guest.write(offset)
     guest.volume.run("detach")
+    wait_until_unowned(cluster, "db")
     wait_until(lambda: cluster.get_host("host1")["live_bytes"] >= 64 * MIB, description="a report")
     assert guest.volume.run("salvage", "--to new --host host1")["is_complete"]
     cluster.run("volume delete new")
@@ -249,6 +253,7 @@ def test_salvage_to_a_volume_is_refused_only_if_its_data_does_not_fit(cluster):
     guest.connect(guest.volume.attach("host0"))
     guest.write(0, 140 * MIB)
     guest.volume.run("detach")
+    wait_until_unowned(cluster, "db")
     wait_until(lambda: cluster.get_host("host1")["live_bytes"] >= 140 * MIB, description="a report")
     with pytest.raises(CommandError, match="141 MiB of allocated data"):
         guest.volume.run("salvage", "--to new --host host1")

@@ -19,6 +19,7 @@ from tests.integration.test_events import list_events, wait_for_events
 from tests.integration.test_overcommit import wait_for_live_bytes
 from tests.integration.test_snapshots import check_snapshots, create_history
 from tests.support.cluster import BUILD_DIRECTORY, MIB, Cluster, CommandError, run_cluster
+from tests.support.etcd import wait_until_unowned
 from tests.support.guest import BLOCK_BYTES, Guest, connect_nbd, create_filled_guest
 from tests.support.volume import Volume
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -300,6 +301,7 @@ def test_receive_that_has_created_its_snapshot_can_be_repeated(cluster, is_impor
 def test_salvage_reports_a_receive_that_starts_before_its_survey(cluster):
     _, full_stream, stream = create_two_streams(cluster)
     receive_snapshot(cluster, full_stream)
+    wait_until_unowned(cluster, "copy")
     first_host = cluster.run("volume show copy")["members"][0]["host"]
     cluster.pause(first_host)
     with start_command(cluster, "volume salvage copy --dry-run") as salvage:
@@ -309,6 +311,7 @@ def test_salvage_reports_a_receive_that_starts_before_its_survey(cluster):
         cluster.resume(first_host)
         wait_until(lambda: cluster.get_host(first_host)["is_up"], description="the resumed host")
         kill_receive_before_end_frame(cluster, stream)
+        wait_until_unowned(cluster, "copy")
         salvage.send_signal(signal.SIGCONT)
         report = json.loads(salvage.communicate(timeout=TIMEOUT_S)[0])
     assert (report.get("is_importing"), report.get("is_complete")) == (True, False), report

@@ -1,7 +1,5 @@
 """Each archive holds a release's crashed cluster with snapshots and a clone, and their streams."""
 
-import base64
-import json
 import re
 
 import pytest
@@ -12,7 +10,7 @@ from tests.integration.test_snapshot_streams import receive_snapshot, send_snaps
 from tests.integration.test_snapshots import check_snapshots
 from tests.integration.test_stored_clusters import StoredVolume, stored_cluster  # noqa: F401
 from tests.support.cluster import MIB, REPOSITORY_DIRECTORY
-from tests.support.etcd import run_dev_etcdctl
+from tests.support.etcd import read_value, run_dev_etcdctl
 from tests.support.guest import Guest
 from tests.support.waiting import wait_until
 
@@ -67,22 +65,17 @@ def test_stored_backup_recovers_snapshots_and_the_clone(stored_cluster):  # noqa
 
 def test_stored_clone_protects_its_parent_from_an_unchecked_deletion(stored_cluster):  # noqa: F811
     def run_etcdctl(command, input_text=None):
-        result = run_dev_etcdctl(stored_cluster, "placement", command, input_text)
-        result.check_returncode()
-        return result.stdout
+        run_dev_etcdctl(stored_cluster, "placement", command, input_text).check_returncode()
 
-    def read_value(key):
-        entries = json.loads(run_etcdctl(f"get /remora/v1/{key} --write-out json"))["kvs"]
-        return base64.b64decode(entries[0]["value"])
-
-    parent_id, clone_id = (read_value(f"names/{name}")[-8:] for name in ("db", "clone"))
+    parent_id, clone_id = (read_value(stored_cluster, f"names/{name}")[-8:]
+                           for name in ("db", "clone"))
     record_key = f"volumes/{parent_id[::-1].hex()}"
     # The digest of a single clone is its id. The label returns once members have stored the record.
-    wait_until(lambda: clone_id in read_value(record_key), description="the digest")
+    wait_until(lambda: clone_id in read_value(stored_cluster, record_key), description="the digest")
     parent = StoredVolume(stored_cluster, "db")
     parent.wait_until_converged()
     parent.run("label", "state=protected")
-    members = re.findall(rb"(?s)\x09(.{8})\x12\x05(host\d)", read_value(record_key))
+    members = re.findall(rb"(?s)\x09(.{8})\x12\x05(host\d)", read_value(stored_cluster, record_key))
     # As in version 0.4.1, whose tombstones name no check of the dependents.
     stored_cluster.kill("placement")
     run_etcdctl(f"del /remora/v1/{record_key}")

@@ -4,6 +4,7 @@ import time
 import pytest
 
 from tests.support.cluster import MIB, CommandError
+from tests.support.etcd import wait_until_unowned
 from tests.support.guest import connect_nbd
 from tests.support.waiting import wait_until
 
@@ -57,6 +58,7 @@ def create_image(cluster, data):
     connect_nbd(cluster.run("volume attach image --host host0")["nbd_uri"]).pwrite(data, 0)
     cluster.run("snapshot create image@v1")
     cluster.run("volume detach image --force")
+    wait_until_unowned(cluster, "image")
 
 
 def get_summary(cluster, name):
