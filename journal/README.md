@@ -164,7 +164,7 @@ these files name are language models.
 - [contract-limits](contract-limits.md): Which limits no design removes.
 - [simulated-transfers](simulated-transfers.md): Rollbacks, restores and snapshot attachments in the simulator.
 - [test-review-after-0.5](test-review-after-0.5.md): A second reader's verdict on each test that the fixes changed.
-- [flaky-tests](flaky-tests.md), [flaky-tests-n-to-z](flaky-tests-n-to-z.md): Tests that failed only on a loaded machine.
+- [flaky-tests](flaky-tests.md), [flaky-tests-a-to-m](flaky-tests-a-to-m.md), [flaky-tests-n-to-z](flaky-tests-n-to-z.md): Tests that failed only on a loaded machine.
 - [flaky-guest-tests](flaky-guest-tests.md): Races in the tests with real guests, and libvirt's repeated probes.
 
 ## Benchmarks

@@ -291,7 +291,8 @@ Each has an expected-failure test, except for the rests of L159, W213 and K10, w
   [G247-owner-of-an-omitted-volume](G247-owner-of-an-omitted-volume.md), [G248-late-http-request](G248-late-http-request.md),
   [G249-claim-without-release](G249-claim-without-release.md), [G250-trim-cancels-a-salvage](G250-trim-cancels-a-salvage.md),
   [G251-export-never-splits-a-merged-slice](G251-export-never-splits-a-merged-slice.md),
-  [G252-export-beside-two-hung-devices](G252-export-beside-two-hung-devices.md), [G253-export-during-a-stalled-repair](G253-export-during-a-stalled-repair.md).
+  [G252-export-beside-two-hung-devices](G252-export-beside-two-hung-devices.md), [G253-export-during-a-stalled-repair](G253-export-during-a-stalled-repair.md),
+  [G254-salvage-waits-for-a-silent-member](G254-salvage-waits-for-a-silent-member.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),
