@@ -8,6 +8,7 @@ from tests.integration.test_partial_recovery import recover_metadata, replace_et
 from tests.integration.test_salvage import kill_hosts, run_incomplete_salvage
 from tests.support.cluster import MIB, CommandError
 from tests.support.disk_faults import corrupt_stored_data
+from tests.support.etcd import wait_until_unowned
 from tests.support.guest import BLOCK_BYTES, create_filled_guest
 from tests.support.volume import Volume
 from tests.support.waiting import wait_until
@@ -46,6 +47,7 @@ def test_salvage_of_a_clone_reports_the_ranges_of_a_lost_parent(cluster, tmp_pat
     guest.write(3 * MIB, 5 * MIB)
     guest.volume.wait_until_converged()
     guest.volume.run("detach")
+    wait_until_unowned(cluster, "vm")
     kill_hosts(cluster, *parent_hosts)
 
     report = run_incomplete_salvage(guest.volume, f"--output {tmp_path}/vm.raw")
@@ -68,6 +70,7 @@ def test_damaged_block_of_a_grandparent_is_reported_unless_it_is_overwritten(clu
         for offset in (MIB, 5 * MIB, 6 * MIB):
             corrupt_stored_data(cluster, host, content[offset:offset + 64])
     guest.volume.run("detach")
+    wait_until_unowned(cluster, "vm")
 
     report = run_incomplete_salvage(guest.volume, f"--output {tmp_path}/vm.raw")
     assert report["outdated_ranges"] == []
