@@ -20,6 +20,7 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [W213](W213-failed-transfer-label.md), rest | An operator attaches a volume after its revert or reimage was killed, or had an unknown outcome (from reading) | The Cinder driver's next transfer or deletion fences that client |
 | [G249](G249-claim-without-release.md) | libvirtd ends during a domain's start | No other domain on that host can use its volumes until the claim is removed |
 | [G253](G253-export-during-a-stalled-repair.md) | A detached volume's repair waits for members that are down | Its export fails; a salvage works |
+| [G255](G255-repeated-recovery-waits-for-a-lost-host.md) | A repeated recovery restores a volume that the first omitted, with `--lost` for a member's host | Its takeover waits until that host starts or is removed, and the reason names neither remedy |
 | [K18](K18-nested-transactions.md), [W210](W210-restore-detection-ends-silently.md) | Any certificate that etcd 3.4.23 accepts | It can change any key. 3.4.45 fixes that, but hides a restore of etcd from the daemons |
 | [L13](L13-connection-keeper.md), rest | The daemon and the keeper both end during a vhost-user migration | The guest can run with stale memory |
 | [G114, K10](G114-K10-upgrade-from-0.4.1.md) | An upgrade from 0.4.1: a volume is attached between the check and the switch, or a domain stops in the last 3 s before its host's activation | The volume waits, or stays attached |
@@ -72,7 +73,7 @@ Every bug of the reports below is fixed, except for what the tables above list.
 |---|---|
 | A fix was tried, and failed or cost more than it gained | L80, P38, P19, P1, P27, G234 |
 | remora cannot fix it; the report says why | L13, L147, N47, K18, W210, G52, G235 |
-| Examined, but no fix was built | L146, W213, G249, G253, K31, G2, G8, G16, G24, G62, G85, G86, G155, G156, G207, G212, G229, P32, P37 |
+| Examined, but no fix was built | L146, W213, G249, G253, G255, K31, G2, G8, G16, G24, G62, G85, G86, G155, G156, G207, G212, G229, P32, P37 |
 | No time after the main fix, or at all | L158, L159, W212, G246, K10, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last three rows above, and K24 and K25 at full size |
 | Never reproduced | The stall of the OpenStack demo |
 
@@ -292,7 +293,8 @@ Each has an expected-failure test, except for the rests of L159, W213 and K10, w
   [G249-claim-without-release](G249-claim-without-release.md), [G250-trim-cancels-a-salvage](G250-trim-cancels-a-salvage.md),
   [G251-export-never-splits-a-merged-slice](G251-export-never-splits-a-merged-slice.md),
   [G252-export-beside-two-hung-devices](G252-export-beside-two-hung-devices.md), [G253-export-during-a-stalled-repair](G253-export-during-a-stalled-repair.md),
-  [G254-salvage-waits-for-a-silent-member](G254-salvage-waits-for-a-silent-member.md).
+  [G254-salvage-waits-for-a-silent-member](G254-salvage-waits-for-a-silent-member.md),
+  [G255-repeated-recovery-waits-for-a-lost-host](G255-repeated-recovery-waits-for-a-lost-host.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "metadata/encoding.h"
+#include "metadata/keys.h"
 #include "node/duplicate_host_check.h"
 #include "proto/admin.pb.h"
 #include "simulation/cluster/idle_cluster_fixture.h"
@@ -36,6 +38,41 @@ class KnownIssueTest : public IdleClusterFixture {
         duplicates_.emplace_back(cluster->environment, *owner, listen_address);
     EXPECT_TRUE(cluster->run_until([&] { return duplicate.result.has_value(); }, 20s));
     return duplicate.result.value_or(absl::DeadlineExceededError(""));
+  }
+
+  absl::StatusOr<proto::VolumeStatus> fetch_volume_status() {
+    proto::NamedVolumeRequest request;
+    request.set_name(volume->record.name());
+    std::optional<absl::StatusOr<proto::VolumeStatus>> result;
+    simulation->get_operator().get_leader_channel().call(
+        rpc::kShowVolume, request, 10s,
+        [&](const absl::StatusOr<proto::VolumeStatus>& status) { result = status; });
+    EXPECT_TRUE(cluster->run_until([&] { return result.has_value(); }, 20s));
+    return result.value_or(absl::DeadlineExceededError(""));
+  }
+
+  bool is_lost_in_recovery(const Host& host) {
+    const auto record = metadata::decode_value<proto::HostRecord>(
+        cluster->environment.etcd.read(metadata::get_host_key(host.get_name())));
+    return record.ok() && record->is_lost_in_recovery();
+  }
+
+  // Loses etcd and all members, and restores the volume with `--lost` for `first_peer` only.
+  // If `is_repeated`, an earlier recovery has named every member `--lost`.
+  void recover_without_first_peer(bool is_repeated) {
+    ASSERT_NO_FATAL_FAILURE(start_idle_cluster(7));
+    std::set<std::string> member_hosts;
+    for (const proto::Member& member : volume->record.members()) member_hosts.insert(member.host());
+    for (const std::string& host : member_hosts) cluster->get_host(host).set_absent(true);
+    restore_backup({});
+    ASSERT_TRUE(simulation->run_for(5s));
+    MetadataLoss& metadata_loss = simulation->get_metadata_loss();
+    if (is_repeated) ASSERT_TRUE(metadata_loss.run_partial_recovery(member_hosts));
+    member_hosts.erase(first_peer->get_name());
+    for (const std::string& host : member_hosts) cluster->get_host(host).set_absent(false);
+    ASSERT_TRUE(simulation->run_for(5s));
+    ASSERT_TRUE(metadata_loss.run_partial_recovery({first_peer->get_name()}));
+    ASSERT_TRUE(simulation->run_for(30s));
   }
 
  private:
@@ -71,15 +108,8 @@ TEST_P(KnownIssueTest, RolledBackEtcdReportsNoAttachedVolumeAsDetached) {
   start_placement();
   ASSERT_TRUE(simulation->run_for(10s));
 
-  proto::NamedVolumeRequest request;
-  request.set_name(volume->record.name());
-  std::optional<bool> is_reported_as_detached;
-  simulation->get_operator().get_leader_channel().call(
-      rpc::kShowVolume, request, 10s, [&](const absl::StatusOr<proto::VolumeStatus>& status) {
-        is_reported_as_detached = status.ok() && status->owner().empty();
-      });
-  ASSERT_TRUE(cluster->run_until([&] { return is_reported_as_detached.has_value(); }, 20s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_reported_as_detached, false) << "W212", "W212");
+  const auto status = fetch_volume_status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok() && status->owner().empty()) << "W212", "W212");
 
   owner->get_process().crash();
   owner->get_key_values().set_reachable(true);
@@ -101,6 +131,27 @@ TEST_P(KnownIssueTest, CommandOnASlowEtcdSucceedsOrNamesEtcd) {
   ASSERT_TRUE(status.ok() || absl::IsAborted(status)) << status;
   EXPECT_NONFATAL_FAILURE(
       EXPECT_TRUE(status.ok() || absl::StrContains(status.message(), "etcd")) << "G239", "G239");
+}
+
+// The control of G255: the same faults without the earlier recovery.
+TEST_P(KnownIssueTest, FirstRecoveryEndsTheWaitForALostHost) {
+  ASSERT_NO_FATAL_FAILURE(recover_without_first_peer(/*is_repeated=*/false));
+  EXPECT_TRUE(is_lost_in_recovery(*first_peer));
+  EXPECT_TRUE(write_block(*owner));
+}
+
+// G255: only a recovery that detects a loss of etcd sets `is_lost_in_recovery`.
+TEST_P(KnownIssueTest, RepeatedRecoveryEndsTheWaitForALostHost) {
+  ASSERT_NO_FATAL_FAILURE(recover_without_first_peer(/*is_repeated=*/true));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_lost_in_recovery(*first_peer)) << "G255", "G255");
+  const auto status = fetch_volume_status();
+  ASSERT_TRUE(status.ok()) << status.status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status->wait_reason(), ""),
+                          "has lost its store: it cannot return");
+
+  simulation->get_operator().remove_host(first_peer->get_name());
+  ASSERT_TRUE(simulation->run_for(5s));
+  EXPECT_TRUE(write_block(*owner));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueTest, ::testing::Range<uint64_t>(1, 5));
