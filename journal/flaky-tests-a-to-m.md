@@ -24,3 +24,5 @@ Not changed, because each needed a load average above 200:
 - `test_aged_stores.py` and `test_real_shape_drains_under_all_conditions` each exceeded pytest's 600 s once, on six cores that they shared with 20 other clusters.
 - `volume prepare-migration` exceeded its deadline of 4.5 s twice.
 - A test took 85 s to corrupt a block on three copies, and the scrub repaired the first meanwhile.
+
+`test_storage_migration_waits_for_the_takeover_that_moves_a_new_volume` needs its drain to begin before the paused hosts count as down. It failed only with a delay of 2.6 s after each pause, and is unchanged.
