@@ -18,3 +18,4 @@ A loop of definitions showed that each took 10 s on a loaded machine, and libvir
 My first guesses, a deadlock in GLib's allocator after libvirtd's `fork()` and a lost wake-up in `virsh`, had no evidence.
 
 Each libvirtd also asked the machine's DNS server for its own name, several times in a migration. The private `/etc/hosts` now has that name.
+| `test_guest_is_intact` | The relay's thread kills the daemon after it has forwarded a message. The guest could start meanwhile, and the kill then followed the test's final restart, so the guest had no disk. | It failed once with random delays before commands, and again with 3 s before each kill. | The final restart waits for the current step. |

@@ -4,6 +4,7 @@ import itertools
 import os
 import select
 import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -55,15 +56,18 @@ def test_guest_is_intact(cluster, machines, monkeypatch, host, expected_types, f
     steps = itertools.cycle(sorted(["kill", "restart"], key=first_step.__ne__))
     executor, relays, message_types = ThreadPoolExecutor(1), [], []
     is_crashing = False
+    step_lock = threading.Lock()
 
     def run_next_step(message_type):
-        if is_crashing:
-            message_types.append(message_type)
-            getattr(cluster, next(steps))(host)
+        with step_lock:
+            if is_crashing:
+                message_types.append(message_type)
+                getattr(cluster, next(steps))(host)
 
     def end_crashes():
         nonlocal is_crashing
-        is_crashing = False
+        with step_lock:  # QEMU can proceed before the step of its last message has ended.
+            is_crashing = False
         cluster.restart(host)
 
     def make_relayed_disk(_frontend, attachment):
