@@ -181,3 +181,12 @@ A model reviewer who had written none of them read each changed test and support
 | `tests/mutations/run.py`, `deletion_rules.toml`, `snapshot_rules.toml`; `demo.py`, `services.py` and `swap_scenario.py` of `tests/openstack` | Only additions. CI does not run the swap scenario. |
 | `etcd_client_test.cc`, `monitoring_server_test.cc`, `revocation_list_test.cc`, `test_cinder_driver.py`, `test_libvirt_hook_attachments.py`, `test_upgrade_pending_release.py`, `test_upgrade_rollbacks.py`, `test_libvirt_status_inodes.py` | Only new tests, in which the reading found no race. |
 | `export_scenario_test.cc`, `orphan_scenario_test.cc`, `recorded_deletion_test.cc`, `known_issue_test.cc`, `upgraded_instance_test.cc` | Only new scenarios, with fixed seeds. |
+
+It then read the later changes:
+
+| File | Verdict |
+|---|---|
+| `test_salvage.py`, `test_clones.py`, `test_clone_layers.py`, `test_snapshot_streams.py`, `test_zones.py`, `etcd.py` | The same assertions, after `wait_until_unowned()`. That hides no wrong answer: a salvage that meets the repair after a detach fails, and says to repeat the command. Two tests of `test_clone_layers.py` had the same race, and now wait too. |
+| `test_volume_settings.py`, `test_stored_snapshots.py` | The same steps, through shared functions. |
+| `test_control_message_crashes.py` | As strict. Every message still gets its kill or restart, and only the final restart waits for the last one. |
+| `known_issue_test.cc` | W212's assertion is equivalent. G255's scenarios are new. |
