@@ -42,6 +42,14 @@ def kill_hosts(cluster, *hosts):
                description="the hosts to be reported down")
 
 
+def wait_for_data_on_copies_only(volume):
+    """Until the members learn of the first commit, each counts as complete, even the spares."""
+    volume.wait_for_status(
+        lambda status: status["allocated_bytes"] and all(
+            member["is_reachable"] and member["completeness"] == (member["role"] != "spare")
+            for member in status["members"]), "complete copies and trimmed spares")
+
+
 @pytest.mark.sanitized
 @pytest.mark.cluster(nodes=3)
 def test_salvage_changes_nothing_so_that_returning_hosts_heal_the_volume(cluster, tmp_path):
@@ -79,7 +87,7 @@ def test_thin_volume_is_salvaged_and_deleted_after_the_loss_of_three_members(clu
               for index, offset in enumerate(range(5 * GIB - BLOCK_BYTES, 500 * GIB, 5 * GIB))}
     for offset, data in blocks.items():
         handle.pwrite(data, offset)
-    volume.wait_for_complete_copies()
+    wait_for_data_on_copies_only(volume)
     hosts = cluster.get_host_names()
     cluster.kill(*hosts)
     for host in hosts[1:]:
@@ -187,6 +195,7 @@ def test_volume_is_salvaged_after_the_loss_of_both_hosts_of_a_migration(cluster,
 @pytest.mark.cluster(nodes=4)
 def test_volume_is_salvaged_if_only_its_owner_survives(cluster, tmp_path):
     guest = create_filled_guest(cluster, MIB)
+    wait_for_data_on_copies_only(guest.volume)
     kill_hosts(cluster, "host1", "host2", "host3")
     wait_until(lambda: "volume_stalled" in json.dumps(cluster.run("status")),
                description="the stall")

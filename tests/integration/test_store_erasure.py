@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from tests.integration.test_salvage import wait_for_data_on_copies_only
 from tests.support.cluster import MIB, CommandError
 from tests.support.guest import connect_nbd
 from tests.support.volume import Volume
@@ -17,7 +18,7 @@ pytestmark = pytest.mark.cluster(nodes=4, capacity="128MiB", preallocate="")
 def volume(cluster):
     result = Volume(cluster, "db", 4 * MIB)
     connect_nbd(result.attach("host0")).pwrite(SECRET, 0)
-    result.wait_for_complete_copies()
+    wait_for_data_on_copies_only(result)
     result.run("detach")
     return result
 
