@@ -26,6 +26,8 @@ metadata. While that exists, the old volume is refused with an error that names 
 
 These were compared by reading Zed's source. A tenant can remove the record, which affects only that tenant's instance.
 
+**Untested** (from reading): `unrescue` connects no volume, so after a failed swap and a rescue it may start the old definition despite the record.
+
 **Cost:** that retype, which was undocumented and worked without a fault, now ends with `migration_status=error`.
 
 **Tests:** `test_migration_between_backends_is_refused_before_the_swap`, `test_swap_outlasts_an_outage_after_the_pivot`. For the second fix, `test_mapping_names_the_new_volume_after_the_pivot`,

@@ -16,6 +16,7 @@ The README's [known issues](../../README.md#known-issues) state the main ones fo
 | [L158](L158-salvage-lost-with-etcd.md) | etcd loses its data after a salvage, while members with later writes are down | A forced deletion destroys those writes |
 | [L159](L159-export-reads-lost-writes.md), rest | An export ends between the return of a host with lost writes and its first report (from reading) | The image can have those writes instead of later ones |
 | [W216](W216-salvage-after-a-recorded-end.md), rest | A salvage's only survivor has a write after a flatten, but not the flatten's (from reading) | Chunks that are reported as outdated have zeros instead of the parent's blocks |
+| [L87](L87-late-swap-error.md), possible rest | An instance is rescued and unrescued after nova-compute failed at a swap's pivot (from reading) | It may start on the old volume |
 | [W212](W212-late-detection-of-a-rollback.md) | etcd's data directories are rolled back, and processes that know nothing newer use it first | Commands act on old records until a host detects it |
 | [G246](G246-duplicate-host-with-the-same-address.md) | A second machine has a host's name, key and address, or starts after a loss of etcd | It starts, and the two daemons fence each other |
 | [W213](W213-failed-transfer-label.md), rest | An operator attaches a volume after its revert or reimage was killed, or had an unknown outcome (from reading) | The Cinder driver's next transfer or deletion fences that client |
@@ -75,10 +76,10 @@ Every bug of the reports below is fixed, except for what the tables above list.
 | A fix was tried, and failed or cost more than it gained | L80, P38, P19, P1, P27, G234 |
 | remora cannot fix it; the report says why | L13, L147, N47, K18, W210, G52, G235 |
 | Examined, but no fix was built | L146, W213, G249, G253, G255, K31, G2, G8, G16, G24, G62, G85, G86, G155, G156, G207, G212, G229, P32, P37 |
-| No time after the main fix, or at all | L158, L159, W212, W216, G246, K10, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last three rows above, and K24 and K25 at full size |
+| No time after the main fix, or at all | L87, L158, L159, W212, W216, G246, K10, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last three rows above, and K24 and K25 at full size |
 | Never reproduced | The stall of the OpenStack demo |
 
-Each has an expected-failure test, except for the rests of L159, W213, W216 and K10, which are from reading, and for P16, P19, K24 to K26 and the other rows without an id, which concern speed or scale or were never reproduced.
+Each has an expected-failure test, except for the rests of L87, L159, W213, W216 and K10, which are from reading, and for P16, P19, K24 to K26 and the other rows without an id, which concern speed or scale or were never reproduced.
 
 ## All reports
 
