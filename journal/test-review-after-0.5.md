@@ -190,3 +190,6 @@ It then read the later changes:
 | `test_volume_settings.py`, `test_stored_snapshots.py` | The same steps, through shared functions. |
 | `test_control_message_crashes.py` | As strict. Every message still gets its kill or restart, and only the final restart waits for the last one. |
 | `known_issue_test.cc` | W212's assertion is equivalent. G255's scenarios are new. |
+| `test_salvage.py` and `test_store_erasure.py` again (0a75b024) | The same assertions, after a stronger wait. `wait_for_complete_copies()` can return before the members know of the first commit. Its other callers then have their earlier, rare race, and no new one. |
+
+The review ends at 41ff234b.
