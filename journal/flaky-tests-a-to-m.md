@@ -11,10 +11,7 @@ the tests' commands by up to 1 s, found all of the following failures.
 | `test_moving_again_and_back_before_the_copy_finishes`, `test_host_killed_during_a_copy_is_replaced` | A copy transfers as many chunks at once as its rate requires. On a loaded machine at 4 MiB/s, that was all eight: `locality` was 0 for 7.7 s, and partial for about 0.5 s. | `serialize_copies()` limits the rate to 1 MiB/s until the test has seen the partial copy. Two chunks then run at once. |
 | Two tests of interrupted imports in `test_images.py` | They paused one of three hosts and then started the import, which is refused once that host is down, 2 s later. A delay of 2.6 s after each kill and pause showed this. | A wrapper of `qemu-img` pauses the host when the copy starts. |
 
-A plain run found one more. `test_last_copies_survive_the_absence_of_a_file` moved a file back into three running stores, each of which retries once a second.
-host0 opened first, and within 0.4 s the other two were formatted on the strength of its copy, before their own retries. One intact copy suffices for a damaged store, so that is the documented rule,
-but with two lost stores of three the volume waits for `attach --force`. The test now stops two hosts first, and also requires that no store is formatted. It checks the opening without a reload on one host instead of at least two.
-Pausing etcd instead did not work: no store opened meanwhile. A last attempt to open a store just before its format would have kept all three copies here; it was not built.
+A plain run found one more, which was a bug of the product: [G256](bugs/G256-format-after-the-files-return.md).
 
 Changed after reading, without a failure:
 

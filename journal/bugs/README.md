@@ -62,7 +62,6 @@ These have no report of their own:
 |---|---|
 | One run of the OpenStack demo over NBD, on an overloaded machine | A guest's writes made no progress for 120 s. It has not recurred, and the cause is unknown. |
 | K26: thin stores on one disk drain under a database's load | It takes minutes. |
-| An absent file returns to all three stores of a volume while their daemons run | Two can be [formatted](../flaky-tests-a-to-m.md) before their next attempt to open. One copy remains, and the volume waits for `attach --force`. |
 | K31: the hook's background process is killed | Writes wait in a migration, and the next save has no proof. |
 | Four databases drain while the hypervisor steals half a core | One run had a pause of 65 ms, which was not traced. |
 | 36 of 600 hosts drain on saturated machines | Up to 20 volumes were briefly `volume_copies_critical`, which was [not traced](../real-fleet.md#results). |
@@ -80,7 +79,7 @@ Every bug of the reports below is fixed, except for what the tables above list.
 | No time after the main fix, or at all | L87, L158, L159, W212, W216, G246, K10, A18, G1, G90, G95, G103, G114, G151, G161, G189, G239, P10, P16, K26, the last three rows above, and K24 and K25 at full size |
 | Never reproduced | The stall of the OpenStack demo |
 
-Each has an expected-failure test, except for the rests of L87, L159, W213, W216 and K10, which are from reading, and for P16, P19, K24 to K26 and the other rows without an id, which concern speed, scale or a race, or were never reproduced.
+Each has an expected-failure test, except for the rests of L87, L159, W213, W216 and K10, which are from reading, and for P16, P19, K24 to K26 and the other rows without an id, which concern speed or scale or were never reproduced.
 
 ## All reports
 
@@ -297,7 +296,8 @@ Each has an expected-failure test, except for the rests of L87, L159, W213, W216
   [G251-export-never-splits-a-merged-slice](G251-export-never-splits-a-merged-slice.md),
   [G252-export-beside-two-hung-devices](G252-export-beside-two-hung-devices.md), [G253-export-during-a-stalled-repair](G253-export-during-a-stalled-repair.md),
   [G254-salvage-waits-for-a-silent-member](G254-salvage-waits-for-a-silent-member.md),
-  [G255-repeated-recovery-waits-for-a-lost-host](G255-repeated-recovery-waits-for-a-lost-host.md).
+  [G255-repeated-recovery-waits-for-a-lost-host](G255-repeated-recovery-waits-for-a-lost-host.md),
+  [G256-format-after-the-files-return](G256-format-after-the-files-return.md).
 - **Performance and robustness:** [P1-limit-lengthens-pause](P1-limit-lengthens-pause.md),
   [P2-source-fences-a-direct-successor](P2-source-fences-a-direct-successor.md), [P3-switchover-during-a-reload](P3-switchover-during-a-reload.md),
   [P4-abandoned-preparation](P4-abandoned-preparation.md), [P5-second-unprepared-migration](P5-second-unprepared-migration.md),

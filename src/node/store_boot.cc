@@ -50,11 +50,12 @@ void StoreBoot::open_store() {
 void StoreBoot::format_store(Revision watermark_revision) {
   cancel_steps();
   used_mount_point_ = state_.mount_point;
-  check_directory(lifetime_.guard([this, watermark_revision](const absl::Status& status) {
+  auto start_format = [this, watermark_revision](const absl::Status& status) {
     if (!status.ok()) return fail_boot(status);
     spdlog::warn("{} is formatted, and its replicas will be replaced", directory_.get_path());
     label_writer_.record_format(watermark_revision, [this] { start_opening(kFormat); });
-  }));
+  };
+  check_directory(/*refuses_restored_files=*/false, lifetime_.guard(std::move(start_format)));
 }
 
 void StoreBoot::cancel_steps() {
@@ -68,12 +69,17 @@ void StoreBoot::cancel_boot() {
   directory_.release_store();
 }
 
-void StoreBoot::check_directory(StatusCallback done) {
+void StoreBoot::check_directory(bool refuses_restored_files, StatusCallback done) {
   directory_.inspect([mount_point = state_.mount_point, current_id = get_label().store_id,
                       durable_id = label_writer_.get_durable_label().store_id,
+                      awaits_files = refuses_restored_files && state_.is_incomplete,
                       done = std::move(done)](
                          const absl::StatusOr<DataDirectory::State>& state) mutable {
     if (!state.ok()) return done(state.status());
+    // poll_absent_files() will open the store, which may be intact.
+    if (awaits_files && !state->is_incomplete && !state->is_empty) {
+      return done(absl::FailedPreconditionError("its absent files have returned"));
+    }
     // The last write of the label may have failed.
     const StoreId id = state->label.store_id;
     if (!state->is_empty && id != current_id && id != durable_id) {

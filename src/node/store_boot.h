@@ -53,8 +53,9 @@ class StoreBoot {
   void cancel_boot();
   // Precedes a format. Until the next event, no other directory takes the store for its copy.
   void release_store_id() { opened_watermark_ = {}; }
-  // Fails if the path no longer leads to the directory that was opened, as after an unmount.
-  void check_directory(StatusCallback done);
+  // Fails if the path no longer leads to the directory that was opened, as after an unmount. With
+  // `refuses_restored_files`, it also fails if a file that was absent at that opening has returned.
+  void check_directory(bool refuses_restored_files, StatusCallback done);
 
   LabelWriter& get_label_writer() { return label_writer_; }
   const LabelWriter& get_label_writer() const { return label_writer_; }

@@ -37,7 +37,8 @@ class StoreSet final : private StoreSlot::Listener {
   // has recorded the loss. Fails with kAborted if the store has changed its state, or if etcd
   // took so long that the caller must decide again; the store is not formatted then.
   void discard_store(const DefectiveStore& store, StatusCallback done);
-  // Fails if `path` no longer leads to the directory that was opened, as after an unmount.
+  // Fails if `path` no longer leads to the directory that was opened, as after an unmount, or if
+  // the absent files of its damaged store have returned.
   void check_directory(const std::string& path, StatusCallback done);
   // Returns a lost, unverified or rolled-back store of the current list_defective_stores() to
   // service.

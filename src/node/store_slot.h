@@ -50,7 +50,9 @@ class StoreSlot {
   // Ends kDiscarding without a format.
   void cancel_format();
   // These five are those of StoreBoot and LabelWriter. Only a store in service gets a label.
-  void check_directory(StatusCallback done) { boot_.check_directory(std::move(done)); }
+  void check_directory(StatusCallback done) {
+    boot_.check_directory(state_ == DirectoryState::kDamaged, std::move(done));
+  }
   bool is_label_outdated(uint64_t cluster_id) const {
     return is_open() && boot_.get_label_writer().is_label_outdated(cluster_id);
   }

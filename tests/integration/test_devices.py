@@ -277,18 +277,21 @@ def test_last_copies_survive_the_absence_of_a_file(cluster, name):
     with pytest.raises(CommandError, match="last copy.*--force"):
         cluster.run(f"host discard-store host1 {cluster.get_data_directory('host1')}")
 
-    # The first store that opens permits the format of each other one that is still out of service.
-    cluster.kill("host1", "host2")
+    # host0's copy then permits the format of the others, before they have noticed their files.
+    cluster.run("dev pause host1 host2")
     for path in paths:
         assert not path.exists()
         path.with_name("moved").rename(path)
     wait_until(lambda: cluster.read_log("host0").count(" has store ") == 2,
                description="host0 to open its store without a reload")
-    cluster.restart("host1", "host2")
+    cluster.run("dev resume host1 host2")
+    for host in hosts:
+        wait_until(lambda: cluster.read_log(host).count(" has store ") == 2,
+                   description=f"{host} to open a store")
+        assert "is formatted, and" not in cluster.read_log(host)
     guest.connect(guest.uri)
     guest.check_content()
     guest.volume.wait_until_converged()
-    assert not any("is formatted, and" in cluster.read_log(host) for host in hosts)
 
 
 @pytest.mark.cluster(nodes=3, devices=2)
